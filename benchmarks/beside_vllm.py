@@ -30,7 +30,7 @@ import cyclopts
 import openai
 from dialogues import SYSTEM
 
-from draftcell.lab.cluster.processes import DRAFTCELL, LOOPBACK, Child, Children, Ports
+from draftcell.lab.cluster.processes import DRAFTCELL, LOOPBACK, Children, LabProcess, Ports
 from draftcell.models.load import load_text
 from draftcell.models.text import Text
 from draftcell.models.vllm.process import USUAL, find_python
@@ -83,7 +83,7 @@ class Answer:
 class Contender:
     name: str
     sdk: openai.AsyncOpenAI
-    children: list[Child]
+    children: list[LabProcess]
     rates: defaultdict[int, list[float]] = field(default_factory=lambda: defaultdict(list))  # by the number of riders
     replies: dict[str, str] = field(default_factory=dict)  # the whole ones, by question
 

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
+from draftcell.lab.cluster.fleet import FLEET_FILE, RealCluster
 from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.lab.scenario.spec import fleet_for, load_scenario
 from draftcell.settings import ControlSettings, cell_urls, save_fleet
@@ -30,7 +30,7 @@ async def measure(kind, padding, shaper, seconds="20", source=None):
         cell = replace(fleet.cells[0], capacity_mbit_s=CAPACITY_MBIT_S, bytes_per_draft_token=padding)
         save_fleet(folder / FLEET_FILE, replace(fleet, cells=(cell if shaper else replace(cell, shaper=None),)))
         with closing(Children(folder / "logs")) as children:
-            cluster = Cluster(folder, children, ports)
+            cluster = RealCluster(folder, children, ports)
             async with cluster.admin:
                 await cluster.start()
                 phone = await asyncio.create_subprocess_exec(

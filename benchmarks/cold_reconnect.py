@@ -12,7 +12,7 @@ from tempfile import TemporaryDirectory
 import numpy as np
 from msgspec.structs import replace
 
-from draftcell.lab.check.events import Ack, Repair, read_history
+from draftcell.lab.check.events import AckEvent, RepairEvent, read_history
 from draftcell.lab.cluster.runner import Setup, run_bench
 from draftcell.lab.scenario.spec import Fault, load_scenario
 
@@ -28,9 +28,9 @@ with TemporaryDirectory() as name:
     report = run_bench(scenario, Setup(secure=sys.argv[1:] != ["plain"]), Path(name))
     repaired_s, resumed_s = None, {}
     for event in read_history(Path(name) / "history.jsonl"):
-        if isinstance(event, Repair):
+        if isinstance(event, RepairEvent):
             repaired_s = event.t
-        elif repaired_s and isinstance(event, Ack) and event.tokens:
+        elif repaired_s and isinstance(event, AckEvent) and event.tokens:
             resumed_s.setdefault(event.phone, event.t - repaired_s)
 
 channels = np.array([phone.channel for phone in report.phones])

@@ -11,7 +11,7 @@ from functools import partial
 import numpy as np
 
 from draftcell.client import Decoding, Request, Tool, json_grammar, load_text, tool_grammar
-from draftcell.gateway.bodies import ChatBody, Limits
+from draftcell.gateway.bodies import ChatBody, ReplyLimits
 from draftcell.models.real.choice import Chooser
 from draftcell.models.text import reply_text
 from draftcell.models.tools import described
@@ -58,7 +58,9 @@ def preparing(tool_count: int, turns: int) -> None:
         {"role": "assistant", "content": "At 08:15."},
     ]
     body = json.dumps({"messages": exchange * turns + exchange[:1], "tools": list(map(described, tools(tool_count)))})
-    took_ms = min(timed(lambda: ChatBody.parse(body.encode()).choices(text, Limits(256, 256)))[1] for _ in range(3))
+    took_ms = min(
+        timed(lambda: ChatBody.parse(body.encode()).choices(text, ReplyLimits(256, 256)))[1] for _ in range(3)
+    )
     print(f"The gateway, {tool_count} tools and {turns} earlier turns: {took_ms:.1f} ms to prepare")
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.machine import Hardware
-from draftcell.lab.sim.radio import Station
+from draftcell.lab.sim.radio import SimShaper
 from draftcell.lab.sim.trial import Trial
 from draftcell.settings import ControlSettings
 
@@ -27,8 +27,8 @@ plan = {
         uplink=replace(rush.uplink, capacity_mbit_s=4),
     ),
 }[sys.argv[1]]
-dials, dial = [], Station.dial
-Station.dial = lambda *arguments: dials.append(1) or dial(*arguments)
+dials, dial = [], SimShaper.dial
+SimShaper.dial = lambda *arguments: dials.append(1) or dial(*arguments)
 
 
 def strike(sim, kind):

@@ -21,7 +21,7 @@ sys.path.append(str(Path(__file__).parents[1] / "tests"))
 from real_fleet import front_of, real_fleet
 
 from draftcell.client import Client, Request
-from draftcell.lab.phones.greedy import HABITS, Greedy
+from draftcell.lab.phones.greedy import HABITS, GreedyPhone
 from draftcell.models.standin.drafter import HashDrafter
 from draftcell.net.clock import RealClock
 from draftcell.net.process import prepare
@@ -60,7 +60,7 @@ async def misbehave(kind, url, ready, go):
         ready.set()
         await asyncio.to_thread(go.wait)
     if kind in HABITS:
-        Greedy(RealClock(), network.dial, url, 0, "greedy", kind)
+        GreedyPhone(RealClock(), network.dial, url, 0, "greedy", kind)
     for number in range(CROWDS.get(kind, 0)):
         links.append(network.dial(url, Idle()))
         links[-1].send(wire.encode(wire.Hello(wire.VERSION, 0, f"idle-{number}", prefixes=0)))

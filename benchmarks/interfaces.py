@@ -16,7 +16,7 @@ from tempfile import TemporaryDirectory
 import aiohttp
 import uvloop
 
-from draftcell.cli.connection import Connection, Phones
+from draftcell.cli.connection import ConnectionOptions, Phones
 from draftcell.client import ChatMessage, Request, load_text
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.cluster.fleet import FLEET_FILE, cluster_for
@@ -108,7 +108,7 @@ async def main(folder):
         gateway = await enter(running("gateway", "--port=0", "--fleet", fleet))
         url = next(word for word in (await gateway.stdout.readline()).decode().split() if "://" in word).rstrip(",")
         http = await enter(aiohttp.ClientSession(url + "/", connector=aiohttp.TCPConnector(limit=0)))
-        source = Phones(Connection(fleet=fleet))
+        source = Phones(ConnectionOptions(fleet=fleet))
         ways = Interfaces(fleet, [await enter(source.client(number)) for number in range(max(CLIENTS))], http)
         heads = "interface", "clients", "prompt B", "tokens", "first ms", "worst", "whole ms", "worst", "refused"
         print("".join(f"{head:>11}" for head in heads))

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from draftcell.admin.client import answering
 from draftcell.history import History
-from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
+from draftcell.lab.cluster.fleet import FLEET_FILE, RealCluster
 from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.lab.cluster.runner import Setup, run_bench
 from draftcell.lab.scenario.spec import load_scenario
@@ -40,7 +40,7 @@ async def command(desk: Path, *words: str, expected: int = 0) -> None:
         problems.append(results[-1])
 
 
-async def apply(cluster: Cluster, desk: Path) -> None:
+async def apply(cluster: RealCluster, desk: Path) -> None:
     """One change that is in force at once, and one that waits for each server's restart."""
     fleet = load_fleet(desk)
     servers = tuple(replace(server, verifier=OwnVerifier(cache_tokens=240_000)) for server in fleet.servers)
@@ -48,7 +48,7 @@ async def apply(cluster: Cluster, desk: Path) -> None:
     await command(desk, "apply", expected=3)
 
 
-async def restart(cluster: Cluster, desk: Path) -> None:
+async def restart(cluster: RealCluster, desk: Path) -> None:
     before = answering(await cluster.admin.statuses(cluster.fleet.servers))
     await command(desk, "restart")
     after = answering(await cluster.admin.statuses(cluster.fleet.servers))
@@ -57,7 +57,7 @@ async def restart(cluster: Cluster, desk: Path) -> None:
     )
 
 
-async def switch_model(cluster: Cluster, desk: Path) -> None:
+async def switch_model(cluster: RealCluster, desk: Path) -> None:
     """The phones' drafters stay those of the old model, so they guess none of the new one's tokens."""
     fleet = load_fleet(desk)
     save_fleet(desk, replace(fleet, model=(model := replace(fleet.model, seed=fleet.model.seed + 1))))
@@ -73,7 +73,7 @@ async def switch_model(cluster: Cluster, desk: Path) -> None:
 JOBS = {"apply": apply, "restart": restart, "switch-model": switch_model}
 
 
-async def operate(cluster: Cluster, start: float) -> None:
+async def operate(cluster: RealCluster, start: float) -> None:
     desk, clock = shutil.copy(cluster.folder / FLEET_FILE, cluster.folder / "desk.toml"), RealClock()
     await asyncio.sleep(start + FIRST_AT_S - clock.time())
     try:

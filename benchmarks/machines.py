@@ -30,7 +30,7 @@ from aiohttp import web
 from draftcell.errors import UserError
 from draftcell.history import History
 from draftcell.lab.check.merge import merge_histories
-from draftcell.lab.cluster.fleet import Cluster
+from draftcell.lab.cluster.fleet import RealCluster
 from draftcell.lab.cluster.leads import find_leads
 from draftcell.lab.cluster.processes import DRAFTCELL, Children, Ports, interruptible
 from draftcell.lab.cluster.progress import describe
@@ -99,7 +99,7 @@ class Machine:
         where = self.server_hosts, options.hosts, etcd, False, options.port + 3, site
         self.commands = write_site(self.scenario, ControlSettings(), *where)
         (site / "secret").write_text(options.secret)
-        self.cluster = Cluster(site, children, Ports())
+        self.cluster = RealCluster(site, children, Ports())
 
     def launch(self, kind, start=0.0):
         """The staged commands of that kind, each under the name of its history."""

@@ -26,7 +26,7 @@ from model_replay import PlainReplay, RankedReplay
 from msgspec.structs import replace
 
 from draftcell.client import Client, Request
-from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
+from draftcell.lab.cluster.fleet import FLEET_FILE, RealCluster
 from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.lab.scenario.spec import fleet_for, load_scenario
 from draftcell.models.load import load_drafter, load_text
@@ -82,7 +82,7 @@ async def lateness(seconds: float) -> float:
     return float(np.percentile(delays, 99))
 
 
-async def cause_faults(cluster: Cluster, tally: Tally) -> None:
+async def cause_faults(cluster: RealCluster, tally: Tally) -> None:
     home = cluster.fleet.cells[0].home
     server = cluster.servers[home]
 
@@ -163,7 +163,7 @@ def main(
             return load_drafter(DRAFTER, 4)
         return None if kind == "none" else PlainReplay(replay) if kind == "plain" else replay
 
-    async def measure(cluster: Cluster, count: int, kind: Drafts) -> bool:
+    async def measure(cluster: RealCluster, count: int, kind: Drafts) -> bool:
         tally, requests, urls = Tally(), zip(seeds, itertools.cycle(recorded)), cell_urls(cluster.fleet, 0)
         clients = [Client(urls, f"{kind}{count}-{n}", text=text, drafter=new_drafter(kind)) for n in range(count)]
         async with asyncio.TaskGroup() as group:
@@ -189,7 +189,7 @@ def main(
             samples = corpus and str(corpus.absolute())
             save_fleet(folder / FLEET_FILE, replace(fleet, model=model, prefixes=prefixes, corpus=samples))
             os.sched_setaffinity(0, allowed[: cores * len(fleet.servers)])
-            cluster = Cluster(folder, children, ports, histories=logs)
+            cluster = RealCluster(folder, children, ports, histories=logs)
             os.sched_setaffinity(0, allowed[cores * len(fleet.servers) :] or allowed)
             async with cluster.admin:
                 await cluster.start()

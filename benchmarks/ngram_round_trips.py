@@ -23,7 +23,7 @@ from draftcell.lab.scenario.spec import load_scenario
 from draftcell.lab.sim.run import simulate
 from draftcell.models.ngrams.build import build_table
 from draftcell.models.ngrams.drafter import Guesser, NgramDrafter
-from draftcell.models.ngrams.table import Table
+from draftcell.models.ngrams.table import NgramTable
 from draftcell.models.standin.recording import Ids
 from draftcell.settings import ControlSettings
 
@@ -31,8 +31,8 @@ STEPS_S = {"none": 0.001, "ngrams": 5000, "model": 30}
 
 
 @cache
-def table_of(corpus: Path) -> Table:
-    return Table(build_table(read_samples(corpus, lambda replies: []), 0, 10**6))
+def table_of(corpus: Path) -> NgramTable:
+    return NgramTable(build_table(read_samples(corpus, lambda replies: []), 0, 10**6))
 
 
 class PacedNgrams(PacedRankedDrafter):

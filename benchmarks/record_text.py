@@ -15,9 +15,9 @@ from dialogues import Chat, dialogues
 from model_prompts import DRAFTER, TARGET
 
 from draftcell.guess.tokens import encoder
-from draftcell.lab.plan.texts import Exchange, Recorder, write_lines
+from draftcell.lab.plan.texts import Exchange, TextRecorder, write_lines
 from draftcell.models.base import Verifier
-from draftcell.models.conformance import Examiner, Trial
+from draftcell.models.conformance import ConformanceTrial, Examiner
 from draftcell.models.load import load_drafter, load_tried_verifier
 from draftcell.net.clock import RealClock
 from draftcell.protocol.phone import Request
@@ -31,7 +31,7 @@ async def answer(verifier: Verifier, chats: list[Chat], max_tokens: int) -> list
     encode, exchanges = encoder(verifier.text), []
     for first in range(0, len(chats), AT_ONCE):
         requests = [Request(verifier.text.chat_prompt(chat), 0, max_tokens) for chat in chats[first : first + AT_ONCE]]
-        replies = await Examiner(verifier, Trial("recording", mixed=True), requests, None, 0).run()
+        replies = await Examiner(verifier, ConformanceTrial("recording", mixed=True), requests, None, 0).run()
         exchanges += [Exchange(r, encode(r.text), reply.tokens) for r, reply in zip(requests, replies, strict=True)]
         print(f"{len(exchanges)} of {len(chats)} replies", flush=True)
     return exchanges
@@ -56,7 +56,7 @@ async def main(
     verifier = await load_tried_verifier(ModelSettings(name=target, threads=threads, fixed_ms=0), RealClock())
     if load_drafter(drafter, threads).tokenizer != verifier.tokenizer:
         raise SystemExit(f"{drafter} and {target} have different tokenizers")
-    recorder = Recorder(verifier.text, partial(load_drafter, drafter, threads))
+    recorder = TextRecorder(verifier.text, partial(load_drafter, drafter, threads))
     lines = await recorder.lines(await answer(verifier, held_out, max_tokens))
     write_lines(out / "asked.jsonl", lines)
     samples = await answer(verifier, others, max_tokens)

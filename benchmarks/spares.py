@@ -12,14 +12,14 @@ from storm import GPU, RIDERS
 from draftcell.cell import spares
 from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.sim.machine import Hardware
-from draftcell.lab.sim.radio import Station
+from draftcell.lab.sim.radio import SimShaper
 from draftcell.lab.sim.trial import Trial
 from draftcell.settings import ControlSettings
 
 FAULT_AT_S, AFTER_S, ASKS_S = 14, 6, 20
 
-dials, dial = [], Station.dial
-Station.dial = lambda *arguments: dials.append(1) or dial(*arguments)
+dials, dial = [], SimShaper.dial
+SimShaper.dial = lambda *arguments: dials.append(1) or dial(*arguments)
 
 
 def waits_at(kind, seed):

@@ -5,7 +5,7 @@ from math import ceil
 
 import uvloop
 
-from draftcell.lab.shaper.uplink import PACKET_BYTES, Uplink
+from draftcell.lab.shaper.uplink import PACKET_BYTES, RadioUplink
 from draftcell.net.clock import RealClock
 from draftcell.protocol.limits import WHOLE_UPLINK
 from draftcell.settings import CellSettings
@@ -14,7 +14,7 @@ CELL = CellSettings(id=0, home="s0")
 
 
 def replayed(clock, share, packets, packet_s, done):
-    uplink = Uplink(CELL, clock)
+    uplink = RadioUplink(CELL, clock)
     uplink.set_shares({"phone": round(share * WHOLE_UPLINK)})
     uplink.open("phone", 1.0, 0).up(packets * PACKET_BYTES, done)
 

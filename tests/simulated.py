@@ -5,7 +5,7 @@ import msgspec
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.scenario.spec import Scenario, VerifierSpec, draw_phones
 from draftcell.lab.sim.machine import Hardware
-from draftcell.lab.sim.radio import Station
+from draftcell.lab.sim.radio import SimShaper
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol import phone as wire
 from draftcell.settings import ControlSettings
@@ -52,13 +52,13 @@ def without_relays(monkeypatch):
 
 def by_two_ways(monkeypatch, elsewhere):
     """The phones that pass that test are on the air as "another way", and the rest as "phones0"."""
-    dial = Station.dial
+    dial = SimShaper.dial
 
     def dial_by_two_ways(station, spec, url, receiver):
         station._air.name = "another way" if elsewhere(spec.phone) else "phones0"
         return dial(station, spec, url, receiver)
 
-    monkeypatch.setattr(Station, "dial", dial_by_two_ways)
+    monkeypatch.setattr(SimShaper, "dial", dial_by_two_ways)
 
 
 def read_at_once(monkeypatch):

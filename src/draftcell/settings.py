@@ -65,11 +65,11 @@ ENOUGH_ZONES = 3  # for a primary, and the two servers that a takeover needs
 PolicyName = Literal["flow", "lockstep", "loose", "cohorts", "fifo", "tetris", "naive", "verifier-only"]
 
 
-class Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+class SettingsTable(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     pass
 
 
-class ModelSettings(Table, frozen=True, kw_only=True):
+class ModelSettings(SettingsTable, frozen=True, kw_only=True):
     name: Annotated[str, Meta(min_length=1, description="a model name or folder")] = "hash"  # or from Hugging Face
     absent: bool = False  # the server has no verifier, and loads only the tokenizer
     max_batch: BatchSize = 64
@@ -90,7 +90,7 @@ class ModelSettings(Table, frozen=True, kw_only=True):
     vllm_args: tuple[str, ...] = ()  # vLLM's engine arguments, as `vllm serve` takes them
 
 
-class PilotSettings(Table, frozen=True, kw_only=True):
+class PilotSettings(SettingsTable, frozen=True, kw_only=True):
     """Another model, which only some stations give."""
 
     stations: tuple[StationName, ...]
@@ -98,7 +98,7 @@ class PilotSettings(Table, frozen=True, kw_only=True):
     model: ModelSettings
 
 
-class OwnVerifier(Table, frozen=True, kw_only=True):
+class OwnVerifier(SettingsTable, frozen=True, kw_only=True):
     """Where one server's verifier differs from `[model]`. None of these can change a reply."""
 
     absent: bool | None = None
@@ -122,7 +122,7 @@ class OwnVerifier(Table, frozen=True, kw_only=True):
             raise ValueError(f"{key}.prefill_token_ms: must be 0 on every server or on none, as above 0 means a cache")
 
 
-class ControlSettings(Table, frozen=True, kw_only=True):
+class ControlSettings(SettingsTable, frozen=True, kw_only=True):
     policy: PolicyName = "flow"
     draft_length: Annotated[int, Meta(ge=0, le=MAX_DRAFT_TOKENS)] = 4  # this and the next two are for fifo and tetris
     # Gains: trees give `fifo` 1.08 times the ceiling of chains on `ranked`. Off since `flow` sizes its own, and the
@@ -150,13 +150,13 @@ class ControlSettings(Table, frozen=True, kw_only=True):
         return LEAST_FLOOR_TOKENS_S if self.floor_tokens_s is None else self.floor_tokens_s
 
 
-class TlsSettings(Table, frozen=True, kw_only=True):
+class TlsSettings(SettingsTable, frozen=True, kw_only=True):
     ca: FileName | None = None  # the system's authorities if left out
     cert: FileName | None = None
     key: FileName | None = None
 
 
-class RecordSettings(Table, frozen=True, kw_only=True):
+class RecordSettings(SettingsTable, frozen=True, kw_only=True):
     etcd: tuple[HttpUrl, ...] = ()  # client URLs; without any, the records are in the SQLite file
     prefix: str = "draftcell/"
     tls: TlsSettings | None = None
@@ -172,7 +172,7 @@ class RecordSettings(Table, frozen=True, kw_only=True):
 SAFE_URL = re.compile(r"https://|http://(localhost|127\.0\.0\.1|\[::1\])(:[0-9]+)?/")  # nobody on the way can read it
 
 
-class RiderSettings(Table, frozen=True, kw_only=True):
+class RiderSettings(SettingsTable, frozen=True, kw_only=True):
     """The identity provider that may sign riders' tokens."""
 
     jwks: FileName  # or a URL
@@ -189,7 +189,7 @@ class RiderSettings(Table, frozen=True, kw_only=True):
         return "://" in self.jwks
 
 
-class ModerationSettings(Table, frozen=True, kw_only=True):
+class ModerationSettings(SettingsTable, frozen=True, kw_only=True):
     """A service that takes OpenAI's `POST /v1/moderations`."""
 
     url: Annotated[str, Meta(pattern=r"^https?://[!-~]+\Z", description='a URL like "https://host/v1/moderations"')]
@@ -204,7 +204,7 @@ class ModerationSettings(Table, frozen=True, kw_only=True):
             raise ValueError("url: must be an https:// URL, or anybody on the way could read riders' prompts")
 
 
-class RuleSettings(Table, frozen=True, kw_only=True):
+class RuleSettings(SettingsTable, frozen=True, kw_only=True):
     """What the operator lets riders ask. A key that is left out sets no rule."""
 
     system_prompt: Name | None = None  # one of `prefixes`, with which every request must begin
@@ -219,7 +219,7 @@ class RuleSettings(Table, frozen=True, kw_only=True):
         return self.requests_per_hour is not None or self.tokens_per_hour is not None
 
 
-class ServerSettings(Table, frozen=True, kw_only=True):
+class ServerSettings(SettingsTable, frozen=True, kw_only=True):
     name: Name
     host: Host = "127.0.0.1"
     port: Port = 7400  # for phones
@@ -243,7 +243,7 @@ def host_and_port(host: str, port: int) -> str:
 PORTS = ("port", "peer_port", "admin_port")
 
 
-class CellSettings(Table, frozen=True, kw_only=True):
+class CellSettings(SettingsTable, frozen=True, kw_only=True):
     id: Annotated[int, Meta(ge=0, lt=2**31)]
     home: Name
     station: StationName | None = None  # by which apps find it; a hub's cells share one
@@ -267,7 +267,7 @@ class CellSettings(Table, frozen=True, kw_only=True):
         return (self.home, self.site_disk) if self.site_disk else ()
 
 
-class OwnSettings(Table, frozen=True, kw_only=True):
+class OwnSettings(SettingsTable, frozen=True, kw_only=True):
     """A machine's credentials, and its way to the record store. These never leave it."""
 
     secret_file: FileName | None = None

@@ -3,7 +3,7 @@
 import pytest
 from checker.test_checker import SCENARIO, in_order, report, stalled
 
-from draftcell.lab.check.events import Fault, Repair
+from draftcell.lab.check.events import FaultEvent, RepairEvent
 
 CACHED = SCENARIO["verifier"] | {"prefill_token_ms": 0.1}
 POOL = {"servers": 5, "lend": True, "verifier": CACHED}
@@ -11,7 +11,7 @@ ONE_ROOM = [{"server": server, "zone": "north"} for server in (3, 4)]
 
 
 def lost(at_s, *servers, kind="kill", until_s=20.2):
-    return [Fault(at_s, kind, servers=servers), Repair(until_s, kind, servers=servers)]
+    return [FaultEvent(at_s, kind, servers=servers), RepairEvent(until_s, kind, servers=servers)]
 
 
 def late(history, **keys):

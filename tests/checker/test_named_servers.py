@@ -4,25 +4,45 @@ import pytest
 from checker.test_checker import PROMPT, SCENARIO, broken, honest, report, stalled, target
 
 from draftcell.engine.limits import Limit
-from draftcell.lab.check.events import Ack, Admit, Ask, Batch, Fault, Leave, Refuse, Repair, Shares, Stored
+from draftcell.lab.check.events import (
+    AckEvent,
+    AdmitEvent,
+    AskEvent,
+    BatchEvent,
+    FaultEvent,
+    LeaveEvent,
+    RefuseEvent,
+    RepairEvent,
+    SharesEvent,
+    StoredEvent,
+)
 from draftcell.lab.report.summary import print_summary
 
-DEAD = [Fault(1, "kill", servers=(2,)), Repair(20.2, "kill", servers=(2,))]
+DEAD = [FaultEvent(1, "kill", servers=(2,)), RepairEvent(20.2, "kill", servers=(2,))]
 PLANNED = [{"at_s": 1, "kind": "kill", "servers": [2], "for_s": 100}]
 
 
 def struck(kind, leads, at_s=5.1, until_s=12):
-    return [Fault(at_s, kind, servers=(1, 2), leads=leads), Repair(until_s, kind, servers=(1, 2))]
+    return [FaultEvent(at_s, kind, servers=(1, 2), leads=leads), RepairEvent(until_s, kind, servers=(1, 2))]
 
 
 def unanswered(at_s):
-    return [Ask(at_s, 7, 0, "waiting", PROMPT, 77, 10)]
+    return [AskEvent(at_s, 7, 0, "waiting", PROMPT, 77, 10)]
 
 
 def answered(at_s):
-    seated = Ask(at_s, 8, 0, "new", PROMPT, 88, 1), Shares(at_s, 0, 1, {"0": 0.4, "8": 0.1}), Admit(at_s, 8, "new")
+    seated = (
+        AskEvent(at_s, 8, 0, "new", PROMPT, 88, 1),
+        SharesEvent(at_s, 0, 1, {"0": 0.4, "8": 0.1}),
+        AdmitEvent(at_s, 8, "new"),
+    )
     tokens = target(88, 1)
-    return [*seated, Batch(at_s, 1, at_s + 0.1, 1, 0), Ack(at_s + 0.2, 8, "new", 0, tokens), Stored(21, "new", tokens)]
+    return [
+        *seated,
+        BatchEvent(at_s, 1, at_s + 0.1, 1, 0),
+        AckEvent(at_s + 0.2, 8, "new", 0, tokens),
+        StoredEvent(21, "new", tokens),
+    ]
 
 
 @pytest.mark.parametrize("own", [{"max_batch": 1}, {"fixed_ms": 60}, {"max_batch_tokens": 3}])
@@ -70,17 +90,17 @@ def test_a_cell_is_dark_if_no_new_request_gets_a_token_while_somebody_waits_with
 
 @pytest.mark.parametrize(("left_s", "dark"), [(None, True), (3.5, True), (10.5, False)])
 def test_a_full_cell_may_refuse_everybody_only_while_it_sheds_riders(left_s, dark):
-    refusals = [Refuse(t, 7, "waiting", reason=Limit.FAILOVER) for t in range(3, 20)]
+    refusals = [RefuseEvent(t, 7, "waiting", reason=Limit.FAILOVER) for t in range(3, 20)]
     history = [
-        event for event in honest() if not (left_s and isinstance(event, Ack) and event.phone and event.t > left_s)
+        event for event in honest() if not (left_s and isinstance(event, AckEvent) and event.phone and event.t > left_s)
     ]
-    history += DEAD + unanswered(2) + refusals + [Leave(left_s, 1)] * bool(left_s)
+    history += DEAD + unanswered(2) + refusals + [LeaveEvent(left_s, 1)] * bool(left_s)
     assert broken(history, faults=PLANNED) == ({"resume"} if dark else set())
 
 
 @pytest.mark.parametrize(("cache_tokens", "dark"), [(250, False), (260, True), (4000, True)])
 def test_a_refusal_for_want_of_cache_counts_only_if_the_replies_take_nine_tenths_of_one(cache_tokens, dark):
-    refusals = [Refuse(t, 7, "waiting", reason=Limit.CACHE) for t in range(3, 20)]
+    refusals = [RefuseEvent(t, 7, "waiting", reason=Limit.CACHE) for t in range(3, 20)]
     verifier = SCENARIO["verifier"] | {"prefill_token_ms": 0.1, "cache_tokens": cache_tokens}
     assert ("resume" in broken(honest() + DEAD + unanswered(2) + refusals, faults=PLANNED, verifier=verifier)) == dark
 

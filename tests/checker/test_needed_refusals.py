@@ -5,9 +5,9 @@ import pytest
 from checker.test_checker import GROUP, SCENARIO
 
 from draftcell.engine.limits import Limit
-from draftcell.lab.check.events import Ask
+from draftcell.lab.check.events import AskEvent
 from draftcell.lab.check.refusals import Refusals
-from draftcell.lab.check.replies import Reply
+from draftcell.lab.check.replies import CheckedReply
 from draftcell.lab.scenario.spec import Scenario
 
 FOUR_STATIONS = SCENARIO | {
@@ -19,7 +19,7 @@ FOUR_STATIONS = SCENARIO | {
 
 
 def reply(cell, tokens, prefix=None):
-    return Reply(Ask(0, 0, cell, "session", "", 1, tokens, prefix=prefix), model_seed=1)
+    return CheckedReply(AskEvent(0, 0, cell, "session", "", 1, tokens, prefix=prefix), model_seed=1)
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from draftcell.lab.check.events import Notice, Posting
+from draftcell.lab.check.events import NoticeEvent, PostingEvent
 from draftcell.lab.check.notices import Notices
 
 CAUGHT_UP = [(0, 0.1), (5, 29), (29, 29.1), (29.1, 29.2), (29.2, 29.3), (29.3, 29.4), (30, 30.1)]
@@ -19,8 +19,8 @@ def test_a_call_may_be_slow_only_in_a_storm(calls, storm_ends_s, passes):
     notices = Notices(SimpleNamespace(broken=lambda *why: complaints.append(why)), scenario, storm_ends_s)
     for number, (began, ended) in enumerate(calls):
         keys = {"name": str(number), "text": f"{number:03}", "cell": 0}
-        notices.posted(Posting(t=began, **keys))
+        notices.posted(PostingEvent(t=began, **keys))
         if ended:
-            notices.posted(Notice(t=max(began, ended - 2), **keys))
+            notices.posted(NoticeEvent(t=max(began, ended - 2), **keys))
     notices.finish()
     assert (not complaints) == passes

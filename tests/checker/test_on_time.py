@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from draftcell.lab.check.events import Ack, Admit, Ask, Batch, BatchJob, Leave, Refuse
+from draftcell.lab.check.events import AckEvent, AdmitEvent, AskEvent, BatchEvent, BatchJob, LeaveEvent, RefuseEvent
 from draftcell.lab.check.target import target_reply
 from draftcell.lab.report.report import assess
 from draftcell.lab.report.summary import print_summary
@@ -27,15 +27,15 @@ SCENARIO = {
 def rider(phone, asked_s, halves_s=(), refused_s=None, left_s=None):
     """Each half of her reply comes that long after she asked. The first is due at 2 s, and the second at 4 s."""
     name, tokens = f"s{phone}", target_reply(1, Request(PROMPT, phone, LENGTH))
-    events = [Ask(asked_s, phone, 0, name, PROMPT, phone, LENGTH)]
+    events = [AskEvent(asked_s, phone, 0, name, PROMPT, phone, LENGTH)]
     if refused_s is not None:
-        events.append(Refuse(asked_s + refused_s, phone, name))
+        events.append(RefuseEvent(asked_s + refused_s, phone, name))
     if halves_s:
-        events.append(Admit(asked_s + halves_s[0], phone, name))
+        events.append(AdmitEvent(asked_s + halves_s[0], phone, name))
     for position, after_s in zip((0, 10), halves_s, strict=False):
-        events.append(Ack(asked_s + after_s, phone, name, position, tokens[position : position + 10]))
+        events.append(AckEvent(asked_s + after_s, phone, name, position, tokens[position : position + 10]))
     if left_s is not None:
-        events.append(Leave(asked_s + left_s, phone))
+        events.append(LeaveEvent(asked_s + left_s, phone))
     return events
 
 
@@ -70,7 +70,7 @@ def test_who_counts(asked_s, halves_s, counted):
 
 def test_the_calm_and_the_final_parts_have_their_own_riders(capsys):
     history = rider(0, 39, (1, 2)) + rider(1, 41, refused_s=1) + rider(2, 71, (1, 2)) + rider(3, 72, (5, 6))
-    history.append(Batch(1, 0, 1.1, 1, 0, 45, [BatchJob("s0", 45, None, 0)]))
+    history.append(BatchEvent(1, 0, 1.1, 1, 0, 45, [BatchJob("s0", 45, None, 0)]))
     result = report(history)
     assert (result.on_time, result.calm_on_time, result.final_on_time) == (0.5, 1, 0.5)
     assert (result.on_time_answers_s, result.prefill_ratio) == (2 / 80, 45 / 30)

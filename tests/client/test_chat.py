@@ -6,8 +6,8 @@ import pytest
 from client.stub_cell import StubCell, in_loop
 from rich.console import Console
 
-from draftcell.cli.chat import Conversation, Said, Turn
-from draftcell.cli.connection import Connection, Phones
+from draftcell.cli.chat import ShownReply, TerminalChat, Turn
+from draftcell.cli.connection import ConnectionOptions, Phones
 from draftcell.cli.gateway import gateway
 from draftcell.cli.screen import ReplyScreen
 from draftcell.client import Client, ClientError, RequestError
@@ -56,13 +56,13 @@ def test_a_reply_stays_text(terminal):
 
 @in_loop
 async def test_a_long_conversation_forgets_its_oldest_exchanges_but_not_for_a_question_that_fails():
-    conversation, taken = Conversation(Words(), "Be brief.", 9), []
+    conversation, taken = TerminalChat(Words(), "Be brief.", 9), []
 
     async def answer(prefix, prompt, max_tokens):
         if len(prompt := "".join(prefix) + prompt) > 70:
             raise RequestError("bad_request", "too long")
         taken.append(prompt)
-        return Said("Yes", 1, False)
+        return ShownReply("Yes", 1, False)
 
     await conversation.take_turn("A", answer)
     await conversation.take_turn("B", answer)
@@ -74,14 +74,14 @@ async def test_a_long_conversation_forgets_its_oldest_exchanges_but_not_for_a_qu
 
 @in_loop
 async def test_every_reply_has_room_for_its_limit_unless_its_question_fills_the_model():
-    conversation, prompts, lengths = Conversation(Words(), None, 20), [], []
+    conversation, prompts, lengths = TerminalChat(Words(), None, 20), [], []
 
     async def answer(prefix, prompt, max_tokens):
         prompts.append(prompt := "".join(prefix) + prompt)
         if (room := 100 - Words().count(prompt)) <= 0:
             raise RequestError("bad_request", "too long")
         lengths[-1] += (count := min(room, max_tokens))
-        return Said(" abc" * count, count, count < max_tokens)
+        return ShownReply(" abc" * count, count, count < max_tokens)
 
     for number in range(30):
         lengths.append(0)
@@ -94,7 +94,7 @@ async def test_every_reply_has_room_for_its_limit_unless_its_question_fills_the_
 @in_loop
 async def test_a_reply_that_fails_after_its_admission_is_not_asked_again_with_less_history():
     async with StubCell([5, 6, 0]) as cell, Client(cell.urls, "ada") as client, asyncio.timeout(10):
-        conversation, turn = Conversation(Words(), None, 9), partial(Turn, client, Words(), Console(), 1, 0.0)
+        conversation, turn = TerminalChat(Words(), None, 9), partial(Turn, client, Words(), Console(), 1, 0.0)
         await turn().take(conversation, "A")
         cell.stall_at = 2
         taking = asyncio.create_task(turn().take(conversation, "B"))
@@ -119,7 +119,7 @@ async def test_thinking_is_not_printed_as_the_answer(capsys, said, printed, warn
 
     async with StubCell(list(said.encode())) as cell, Client(cell.urls, "ada") as client:
         turn = Turn(client, Thinker(), Console(stderr=True), 1, 0.0)
-        await turn.take(Conversation(Thinker(), None, len(said)), "A")
+        await turn.take(TerminalChat(Thinker(), None, len(said)), "A")
     out, err = capsys.readouterr()
     assert (out, "while the model thought" in err) == (printed, warned)
 
@@ -127,13 +127,13 @@ async def test_thinking_is_not_printed_as_the_answer(capsys, said, printed, warn
 @pytest.mark.parametrize("reason", [UNREADABLE, BLAMED, CRASHES])
 @in_loop
 async def test_an_engine_that_fails_before_the_admission_costs_no_history(reason):
-    conversation, prompts = Conversation(Words(), None, 9), []
+    conversation, prompts = TerminalChat(Words(), None, 9), []
 
     async def answer(prefix, prompt, max_tokens):
         prompts.append("".join(prefix) + prompt)
         if len(prompts) == 2:
             raise RequestError("bad_request", reason)
-        return Said("Yes", 1, False)
+        return ShownReply("Yes", 1, False)
 
     await conversation.take_turn("A", answer)
     with pytest.raises(RequestError, match=reason):
@@ -146,11 +146,11 @@ async def test_an_engine_that_fails_before_the_admission_costs_no_history(reason
 async def test_bad_options_get_one_line(tmp_path):
     (tokens := tmp_path / "tokens").write_text("one\ntwo\none\n")
     with pytest.raises(UserError, match="must be ws://"):
-        Phones(Connection(server=["127.0.0.1:7400"])).client()
+        Phones(ConnectionOptions(server=["127.0.0.1:7400"])).client()
     with pytest.raises(UserError, match="missing: cannot read the file"):
-        Phones(Connection(token_file=tmp_path / "missing"))
+        Phones(ConnectionOptions(token_file=tmp_path / "missing"))
     with pytest.raises(UserError, match="has 2"):
-        gateway(connection=Connection(token_file=tokens), phones=3)
+        gateway(connection=ConnectionOptions(token_file=tokens), phones=3)
     with pytest.raises(UserError, match="loopback"):
         gateway(host="0.0.0.0")
 
@@ -160,14 +160,14 @@ async def test_a_pipe_gets_only_final_text_even_if_colour_is_forced(monkeypatch,
     monkeypatch.setenv("FORCE_COLOR", "1")
     monkeypatch.setenv("TERM", "xterm")
     async with StubCell([500, 600, 700, 0]) as cell, Client(cell.urls, "ada") as client:
-        await Turn(client, Words(), Console(stderr=True), 1, 0.0).take(Conversation(Words(), None, 9), "A")
+        await Turn(client, Words(), Console(stderr=True), 1, 0.0).take(TerminalChat(Words(), None, 9), "A")
     assert capsys.readouterr().out == b"".join(map(Words().piece, [500, 600, 700])).decode() + "\n"
 
 
 @in_loop
 async def test_history_that_fits_a_new_models_longer_context_is_kept():
     async with StubCell([]) as cell, Client(cell.urls, "ada") as client:
-        conversation = Conversation(Words(), None, 9)
+        conversation = TerminalChat(Words(), None, 9)
         for line, cell.reply, context in ("A", [5, 0], 16), ("B", [5, 6], 16), ("Trains? " * 9, [5, 0], 1024):
             await Turn(client, Words(), Console(), 1, 0.0, Wording(1, 1, context)).take(conversation, line)
         assert conversation._turns[0] == ChatMessage("user", "B")  # whose reply filled the old context

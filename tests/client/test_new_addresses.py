@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from real_fleet import real_fleet
 
 from draftcell.cli import connection
-from draftcell.cli.connection import Connection, Phones
+from draftcell.cli.connection import ConnectionOptions, Phones
 from draftcell.client import Client, Request, api, find_station
 from draftcell.lab.check.target import target_reply
 from draftcell.settings import CellSettings, load_fleet
@@ -67,7 +67,11 @@ def test_a_gateways_phones_find_each_station_again(fleet, source):
             client.move(phones.stations.servers[7], 7)
             assert [token async for token in reply] == target_reply(1, request)
 
-    phones = Phones(Connection(url=fleet.url), ["a", "b"]) if source == "url" else Phones(Connection(fleet=fleet.file))
+    phones = (
+        Phones(ConnectionOptions(url=fleet.url), ["a", "b"])
+        if source == "url"
+        else Phones(ConnectionOptions(fleet=fleet.file))
+    )
     present, phones.stations.servers = phones.stations.servers, {0: fleet.old, 7: fleet.old}
     asyncio.run(run())
     assert phones.stations.servers == present
@@ -90,6 +94,10 @@ def test_a_gateway_whose_cell_is_gone_goes_to_its_stations_other_cell(fleet, mon
         before.setattr(connection, "load_fleet", lambda file: settings)
         before.setattr(connection, "find_station", find_before_the_edit)
         by_url = source == "url"
-        phones = Phones(Connection(url=fleet.url), ["b"]) if by_url else Phones(Connection(fleet=fleet.file, cell=1))
+        phones = (
+            Phones(ConnectionOptions(url=fleet.url), ["b"])
+            if by_url
+            else Phones(ConnectionOptions(fleet=fleet.file, cell=1))
+        )
     asyncio.run(run())
     assert (phones.stations.cell, phones.stations.names) == (7, {"b": 7} if by_url else {})

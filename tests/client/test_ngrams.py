@@ -19,7 +19,7 @@ from draftcell.errors import UserError
 from draftcell.guess.index import START
 from draftcell.models.ngrams.build import build_table
 from draftcell.models.ngrams.drafter import Guesser, NgramDrafter
-from draftcell.models.ngrams.table import ORDER, Table
+from draftcell.models.ngrams.table import ORDER, NgramTable
 from draftcell.models.noise import noise, noise_of
 
 VECTOR = json.loads((Path(__file__).parents[1] / "vectors" / "ngrams.json").read_bytes())
@@ -34,9 +34,9 @@ def built(replies, most_bytes, tokenizer=1):
 
 def test_the_vector():
     assert built(VECTOR["replies"], 1000, VECTOR["tokenizer"]) == DATA
-    assert Table(DATA).tokenizer == VECTOR["tokenizer"]
+    assert NgramTable(DATA).tokenizer == VECTOR["tokenizer"]
     for case in VECTOR["cases"]:
-        guesser = Guesser(Table(DATA), case["prompt"], case["temperature"], int(case["seed"]))
+        guesser = Guesser(NgramTable(DATA), case["prompt"], case["temperature"], int(case["seed"]))
         guesser.guesses(case["tokens"][:1], [6, 77, 6])  # another branch leaves no trace
         np.testing.assert_allclose(guesser.guesses(case["tokens"], case["path"]), case["guesses"], 0, 1e-9)
 
@@ -48,7 +48,7 @@ def test_a_table_holds_the_most_frequent_contexts_with_their_counts(count, most_
     data, seen, held = built(replies, most_bytes), defaultdict(Counter), {}
     for reply in replies:
         for at, token in enumerate(reply):
-            backwards, rows = (START, *reply[:at])[::-1], Table(data).rows(reply[:at])
+            backwards, rows = (START, *reply[:at])[::-1], NgramTable(data).rows(reply[:at])
             for length in range(min(ORDER, at + 1) + 1):
                 seen[backwards[:length]][token] += 1
             held |= {backwards[:length]: row for length, row in enumerate(rows)}
@@ -76,7 +76,7 @@ def test_a_table_holds_the_most_frequent_contexts_with_their_counts(count, most_
 )
 def test_any_other_file_is_refused(data, words):
     with pytest.raises(UserError, match=words):
-        Table(data)
+        NgramTable(data)
 
 
 def test_the_noise_of_a_few_ids_is_the_verifiers():
@@ -90,7 +90,7 @@ async def test_the_drafter_copies_from_its_own_session_alone():
         def encode(self, prompt):
             return list(prompt.encode())
 
-    drafter, answers = NgramDrafter(Table(DATA), Bytes()), asyncio.Queue()
+    drafter, answers = NgramDrafter(NgramTable(DATA), Bytes()), asyncio.Queue()
 
     async def first_guess(request, reply):
         drafter.guess(request, list(reply), [99], lambda _: answers.put_nowait([(0, 0)]))  # which is abandoned

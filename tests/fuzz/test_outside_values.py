@@ -20,8 +20,8 @@ from simulated import RIDERS
 
 from draftcell import __version__
 from draftcell.cell.link_texts import LinkTexts
-from draftcell.cell.relay import Event
-from draftcell.enforcer.gateway import Gateway
+from draftcell.cell.relay import RelayEvent
+from draftcell.enforcer.gateway import KernelShaper
 from draftcell.errors import TokenError
 from draftcell.lab.scenario.spec import Scenario, fleet_for
 from draftcell.lab.sim.cluster import Cluster
@@ -75,8 +75,8 @@ def test_a_signed_token_is_refused_or_gives_a_name_that_can_be_sent_and_saved(cr
         Stock(0, 1, {}, float("nan")),
         Warm(0, 1, [(EXCERPT, 65, 0.0)], [], 0, False),
         Borrow(0, 1, None, [Loan(EXCERPT, [1, 2], [1, 0])]),
-        peer.FromRelay(0, [(1, Event.OPEN, b"\xc1")]),
-        peer.ToRelay(0, [(1, Event.CLOSE, b"\xff")]),
+        peer.FromRelay(0, [(1, RelayEvent.OPEN, b"\xc1")]),
+        peer.ToRelay(0, [(1, RelayEvent.CLOSE, b"\xff")]),
     ],
     ids=lambda message: type(message).__name__,
 )
@@ -102,7 +102,7 @@ def lending_fleet(seed):
 KINDS = {
     "writes": (peer.Write, peer.Confirm),
     "catching up": (peer.Lead, peer.Join, peer.Compare, peer.Holdings, peer.Fill, peer.Filled, peer.Decline),
-    "elections": (peer.PreVote, peer.Witness, peer.Handover, *get_args(peer.AboutHandover)),
+    "elections": (peer.PreVote, peer.Witness, peer.HandoverRequest, *get_args(peer.AboutHandover)),
     "loans": (Need, Offer, Borrow, Lent),
     "polls": (Warm, Stock),
 }
@@ -164,7 +164,7 @@ def test_no_absurd_change_raises_in_the_enforcer_or_gets_into_its_commands(monke
         return ""
 
     async def enforce(change):
-        gateway = Gateway(CellSettings(id=0, home="a"), "eth0", [])
+        gateway = KernelShaper(CellSettings(id=0, home="a"), "eth0", [])
         following, table = asyncio.create_task(gateway.follow()), ControlPort(0, gateway, lambda *_: None)
         for each in (change, CHANGE):
             (link := Control(table)).tell(peer.encode(each))

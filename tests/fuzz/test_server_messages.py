@@ -9,7 +9,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from draftcell import __version__
-from draftcell.lab.shaper.uplink import Uplink
+from draftcell.lab.shaper.uplink import RadioUplink
 from draftcell.lab.sim.world import World
 from draftcell.protocol import peer
 from draftcell.protocol.greeting import VERSION, Greeting, greetings
@@ -101,7 +101,7 @@ class Control:
 
 
 def share_table():
-    return ControlPort(0, Uplink(CellSettings(id=0, home="a"), World(0)), lambda *change: None)
+    return ControlPort(0, RadioUplink(CellSettings(id=0, home="a"), World(0)), lambda *change: None)
 
 
 amounts = st.sampled_from([-1, 0, 1000, 400_000, WHOLE_UPLINK, WHOLE_UPLINK + 1, 2**64 - 1])

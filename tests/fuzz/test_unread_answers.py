@@ -127,8 +127,8 @@ def test_a_flood_for_a_worker_that_is_behind_closes_only_its_own_link():
         end.links = {number: SimpleNamespace(close=closed.append) for number in (1, 2)}
         for _ in range(PLENTY_BYTES >> 17):
             if not closed:
-                shared.Phone(end, 1).received(bytes(1 << 17))
-            shared.Phone(end, 2).received(b"a draft")
+                shared.PhoneReceiver(end, 1).received(bytes(1 << 17))
+            shared.PhoneReceiver(end, 2).received(b"a draft")
             end.flush()
     assert list(end.links) == [2] and closed == [shared.BEHIND]
 

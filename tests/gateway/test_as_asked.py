@@ -15,8 +15,8 @@ from real_fleet import real_fleet, until
 
 from draftcell.cli import connection
 from draftcell.client import ChatMessage, Client, Notice, OtherModelError, Request, Tool, tool_grammar
-from draftcell.gateway.bodies import ChatBody, Limits, Shared
-from draftcell.gateway.stations import Model, Stations
+from draftcell.gateway.bodies import ChatBody, ReplyLimits, Shared
+from draftcell.gateway.stations import CellModel, Stations
 from draftcell.models.standin.words import Words
 from draftcell.protocol.nesting import MAX_DEPTH
 from draftcell.protocol.phone import OTHER_MODEL, OtherModel
@@ -35,7 +35,11 @@ class Foreign(Words):
 
 @in_loop
 async def test_a_gateway_that_moves_takes_the_new_stations_template_or_stays():
-    models = [Model("usual", Words(), None), Model("pilot", Shouted(), None), Model("foreign", Foreign(), None)]
+    models = [
+        CellModel("usual", Words(), None),
+        CellModel("pilot", Shouted(), None),
+        CellModel("foreign", Foreign(), None),
+    ]
     stations = Stations({}, 0, models=dict(enumerate(models)))
     async with serving(stations=stations) as (cell, sdk), aiohttp.ClientSession() as http:
         stations.servers = dict.fromkeys(range(4), cell.urls)
@@ -53,7 +57,7 @@ async def test_a_gateway_that_moves_takes_the_new_stations_template_or_stays():
 async def test_a_reply_is_read_with_the_stop_strings_of_the_model_that_gives_it():
     curt, words = Words(), text_of(REPLY).split()
     curt.stop_strings = (words[1],)
-    async with serving(stations=Stations({}, 0, models={0: Model("curt", curt, None)})) as (_, sdk):
+    async with serving(stations=Stations({}, 0, models={0: CellModel("curt", curt, None)})) as (_, sdk):
         answer = await sdk.chat.completions.create(**CHAT | {"model": "any"})
         assert answer.choices[0].message.content.split() == words[:1]
 
@@ -63,9 +67,9 @@ async def test_a_reply_is_read_with_the_stop_strings_of_the_model_that_gives_it(
 async def test_an_idle_gateway_learns_of_a_new_model_when_a_caller(first):
     async def load(other):
         cell.answer = None
-        return Model("new", Shouted(), None, other.wording)
+        return CellModel("new", Shouted(), None, other.wording)
 
-    stations = Stations({}, 0, models={0: Model("old", Words(), None, Wording(1, 1))}, load=load)
+    stations = Stations({}, 0, models={0: CellModel("old", Words(), None, Wording(1, 1))}, load=load)
     async with serving(stations=stations) as (cell, sdk):
         cell.answer = lambda ticket: OtherModel(ticket, OTHER_MODEL, "", Wording(2, 2), [])
         name = "new" if first == "names it" else (await sdk.models.list()).data[0].id
@@ -79,7 +83,7 @@ def test_a_fleet_file_gives_each_cell_its_own_model(tmp_path, monkeypatch):
     cells = (f'[[cells]]\nid = {at}\nhome = "{name}"\n' for at, name in enumerate("ab"))
     pilot = '[pilot]\nstations = ["b"]\nmodel = {name = "tuned"}\n'
     (file := tmp_path / "fleet.toml").write_text("".join(['[records]\nsqlite = "r.db"\n', *servers, *cells, pilot]))
-    source = connection.Phones(connection.Connection(fleet=file, cell=1))
+    source = connection.Phones(connection.ConnectionOptions(fleet=file, cell=1))
     assert (source.model, type(source.text), source.stations.models[0].name) == ("tuned", Shouted, "hash")
 
 
@@ -87,7 +91,7 @@ def test_a_fleet_file_gives_each_cell_its_own_model(tmp_path, monkeypatch):
 def test_a_notices_tools_are_not_offered_to_a_chat_that_asks_for_none(fields, offered):
     body = ChatBody.parse(json.dumps(CHAT | {"notice": True} | fields).encode())
     body.begin_with(Shared({}, Notice("1", "Delays.", (Tool("departures"),))))
-    assert ("departures" in body.choices(Words(), Limits(9, 9))[0].request.text) == offered
+    assert ("departures" in body.choices(Words(), ReplyLimits(9, 9))[0].request.text) == offered
 
 
 @pytest.mark.parametrize(("schema", "closed"), [({}, True), ({"properties": {}}, True), ({"type": "object"}, False)])

@@ -17,7 +17,7 @@ from real_fleet import real_fleet, until
 
 from draftcell.cli import connection
 from draftcell.client import Client, DeniedError, OtherModelError, Request
-from draftcell.gateway.stations import Model, Stations
+from draftcell.gateway.stations import CellModel, Stations
 from draftcell.models.names import wording_of
 from draftcell.models.standin.words import Words
 from draftcell.protocol.phone import OTHER_MODEL, Ask, Hello, OtherModel, session_id
@@ -42,7 +42,7 @@ class Giving:
 
 @in_loop
 async def test_a_seeded_request_is_one_session_for_each_model():
-    models = {0: Model("usual", Words(), None, Wording(1, 1)), 1: Model("pilot", Words(), None, Wording(1, 2))}
+    models = {0: CellModel("usual", Words(), None, Wording(1, 1)), 1: CellModel("pilot", Words(), None, Wording(1, 2))}
     stations = Stations({}, 0, models=models)
     async with serving(stations=stations) as (cell, sdk), aiohttp.ClientSession() as http:
         stations.servers = dict.fromkeys(models, cell.urls)
@@ -61,7 +61,7 @@ async def test_a_name_that_was_given_by_hand_is_only_the_first_models(monkeypatc
     (text := Words()).template_sum = 1
     monkeypatch.setattr(connection, "load_text", lambda name: text)
     monkeypatch.setattr(connection, "find_model", find_model)
-    stations = connection.Phones(connection.Connection(server=["ws://127.0.0.1:1"], model="by hand")).stations
+    stations = connection.Phones(connection.ConnectionOptions(server=["ws://127.0.0.1:1"], model="by hand")).stations
     async with serving(stations=stations) as (cell, sdk):
         for name, label in (3, "by hand"), (2, "newer"), (3, "by hand"):
             cell.answer = Giving(cell, Wording(1, name))
@@ -69,14 +69,14 @@ async def test_a_name_that_was_given_by_hand_is_only_the_first_models(monkeypatc
 
 
 def followed(text):
-    old = Model("old", Words(), 100, Wording(2, 2, 100))
+    old = CellModel("old", Words(), 100, Wording(2, 2, 100))
 
     async def load(other):
         if other.wording == old.wording:
             return old
         if text is None:
             raise DeniedError("it is a plug-in")
-        return Model("new", text, other.wording.context_tokens, other.wording)
+        return CellModel("new", text, other.wording.context_tokens, other.wording)
 
     return Stations({}, 0, models={0: old}, load=load)
 
@@ -171,7 +171,7 @@ async def test_new_weights_are_named_afresh_although_phones_are_shown_the_same_n
     monkeypatch.setattr(connection, "load_text", lambda name: Words())
     monkeypatch.setattr(connection, "for_many_users", lambda name, text: Words())
     file_names("v1")
-    async with serving(stations=connection.Phones(connection.Connection(fleet=file)).stations) as (cell, sdk):
+    async with serving(stations=connection.Phones(connection.ConnectionOptions(fleet=file)).stations) as (cell, sdk):
         for folder, engine in [("v1", 1), ("v2", 2)][idle:]:
             model = file_names(folder)
             cell.answer = Giving(cell, wording_of(model.name, Words(), model.context_tokens, engine))

@@ -8,9 +8,9 @@ import pytest
 from real_fleet import real_fleet
 
 from draftcell.client import ChatMessage, Request, load_text
-from draftcell.gateway.access import Access
+from draftcell.gateway.access import GatewayAccess
 from draftcell.gateway.app import Gateway
-from draftcell.gateway.pool import Pool
+from draftcell.gateway.pool import PhonePool
 from draftcell.lab.check.target import target_reply
 from draftcell.models.text import reply_text
 from draftcell.net.websocket import WebSocketNetwork
@@ -58,9 +58,9 @@ def test_only_the_new_question_is_uploaded(take_turn, tmp_path):
         return SimpleNamespace(send=send, close=link.close, reached=True)
 
     async def run(fleet):
-        pool = Pool(lambda n: fleet.client(f"phone {n}", text=TEXT, network=SimpleNamespace(dial=dial)), 4, 4, 30)
+        pool = PhonePool(lambda n: fleet.client(f"phone {n}", text=TEXT, network=SimpleNamespace(dial=dial)), 4, 4, 30)
         async with (
-            Gateway(pool, TEXT, "hash", 256, Access()).listening("127.0.0.1", 0) as port,
+            Gateway(pool, TEXT, "hash", 256, GatewayAccess()).listening("127.0.0.1", 0) as port,
             openai.AsyncOpenAI(base_url=f"http://127.0.0.1:{port}/v1", api_key="unused", max_retries=0) as sdk,
         ):
             chats = [[{"role": "system", "content": SYSTEM}] for _ in range(4)]

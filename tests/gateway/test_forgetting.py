@@ -111,10 +111,10 @@ async def test_a_gateway_that_reaches_no_server_keeps_text_for_the_last_retentio
                 raise ClientError("no primary")
             return wire.Kept(1, 50, ())
 
-    kept, held, clock = memory.Memory(), [], SimpleNamespace(now=0, monotonic=lambda: clock.now)
+    kept, held, clock = memory.ResponseMemory(), [], SimpleNamespace(now=0, monotonic=lambda: clock.now)
     monkeypatch.setattr(memory, "ENQUIRE_EVERY_S", 0)
     monkeypatch.setattr(memory, "time", clock)
-    kept.keep("first", memory.Entry(b"A private question", 0, frozenset({memory.Origin(Phone(), (), ())})))
+    kept.keep("first", memory.MemoryEntry(b"A private question", 0, frozenset({memory.EntryOrigin(Phone(), (), ())})))
     forgetting = asyncio.create_task(kept.keep_forgetting(list))
     for _ in range(200):
         await asyncio.sleep(0)

@@ -8,9 +8,9 @@ from client.stub_cell import StubCell, in_loop
 from msgspec.structs import replace
 
 from draftcell.client import Client
-from draftcell.gateway.access import Access
+from draftcell.gateway.access import GatewayAccess
 from draftcell.gateway.app import Gateway
-from draftcell.gateway.pool import Pool
+from draftcell.gateway.pool import PhonePool
 from draftcell.models.standin.words import FIRST_HALVES, SECOND_HALVES, Words
 from draftcell.protocol import phone as wire
 
@@ -36,11 +36,11 @@ async def serving(reply=REPLY, phones=1, queue=4, patience_s=5.0, api_key=None, 
             return Watched(cell.urls, f"phone {number}", text=Words(), patience_s=patience_s)
 
         gateway = Gateway(
-            Pool(client, phones, queue, patience_s),
+            PhonePool(client, phones, queue, patience_s),
             Words(),
             "hash",
             max_tokens,
-            Access([api_key] if api_key else [], origins, "riders" in options),
+            GatewayAccess([api_key] if api_key else [], origins, "riders" in options),
             **options,
         )
         async with (

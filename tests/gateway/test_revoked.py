@@ -8,7 +8,7 @@ from client.stub_cell import StubCell, in_loop
 from gateway.test_gateway import CHAT, REPLY, serving, text_of
 
 from draftcell.client import Client
-from draftcell.gateway.pool import Pool
+from draftcell.gateway.pool import PhonePool
 from draftcell.protocol import phone as wire
 
 
@@ -64,7 +64,9 @@ async def test_a_request_that_queues_outlasts_every_try_of_a_revoked_name(monkey
 @in_loop
 async def test_a_revoked_name_keeps_no_request_in_the_queue_for_ever(monkeypatch):
     monkeypatch.setattr("draftcell.gateway.pool.DENIED_REST_S", 0.2)
-    monkeypatch.setattr("gateway.test_gateway.Pool", lambda make, size, queue, _: Pool(make, size, queue, wait_s=2))
+    monkeypatch.setattr(
+        "gateway.test_gateway.PhonePool", lambda make, size, queue, _: PhonePool(make, size, queue, wait_s=2)
+    )
     async with serving(phones=2, patience_s=30) as (cell, sdk), asyncio.timeout(20):
         running = await occupy(cell, sdk)
         with pytest.raises(openai.RateLimitError, match="none came free"):
@@ -81,7 +83,7 @@ async def test_a_request_that_was_denied_does_not_go_to_the_back_of_a_full_queue
             served.append(name)
 
     async with StubCell(REPLY) as cell, Client(cell.urls, "ada") as client:
-        pool = Pool(lambda _: client, size=1, most_waiting=3, wait_s=30)
+        pool = PhonePool(lambda _: client, size=1, most_waiting=3, wait_s=30)
         async with pool.lease(""):
             waiting = [asyncio.create_task(request(name)) for name in "abc"]
             waiting.append(asyncio.create_task(request("denied", left_s=30)))

@@ -300,7 +300,7 @@ async def test_a_renewed_token_does_not_share_the_denial_of_the_old_one(monkeypa
     async with StubCell([]) as cell:
         cell.revoked = {"old"} if renewal_is_good else {"old", "new"}
         everyone = riders.Riders(None, 5, None)
-        rider = riders.Rider("new", "old", partial(Client, cell.urls, text=Words(), patience_s=20), 5)
+        rider = riders.GatewayRider("new", "old", partial(Client, cell.urls, text=Words(), patience_s=20), 5)
         everyone._riders["new"] = rider
         everyone._trust("new")
         with closing(rider.pool):

@@ -6,7 +6,7 @@ from draftcell import jsonlines
 from draftcell.errors import UserError
 from draftcell.guess import samples
 from draftcell.guess.index import START
-from draftcell.guess.tokens import Greedy, bulk_encoder
+from draftcell.guess.tokens import GreedyEncoder, bulk_encoder
 from draftcell.models.standin.recording import Ids
 
 GOOD = '{"reply": "4 5", "question": "?"}\n{"reply": [6]}\n'
@@ -59,4 +59,4 @@ def test_an_oversized_file_is_refused(tmp_path, monkeypatch, module, limit, caus
 @pytest.mark.parametrize(("text", "tokens"), [("abc", [3]), ("abab", [0, 1, 0, 1]), ("a?é", [0, 2]), ("", [])])
 def test_a_tokenizer_that_cannot_encode_is_matched_piece_by_piece(text, tokens):
     pieces = dict(enumerate([b"a", b"b", "é".encode(), b"abc"]))
-    assert Greedy(lambda token: pieces.get(token, b""))(text) == tokens
+    assert GreedyEncoder(lambda token: pieces.get(token, b""))(text) == tokens

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from real_fleet import free_ports
 from tools import need
 
-from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
+from draftcell.lab.cluster.fleet import FLEET_FILE, RealCluster
 from draftcell.lab.cluster.local_cell import prepare_fleet
 from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.settings import save_fleet
@@ -67,7 +67,7 @@ def slow_cell(tmp_path):
     save_fleet(tmp_path / FLEET_FILE, replace(fleet, model=replace(fleet.model, fixed_ms=150)))
 
     async def start(children, ports):
-        cluster = Cluster(tmp_path, children, ports)
+        cluster = RealCluster(tmp_path, children, ports)
         async with cluster.admin:
             await cluster.start()
             (lead,) = (await cluster.look()).values()

@@ -10,9 +10,18 @@ from cluster.runs import PHONES, draftcell, scenario
 
 from draftcell.errors import UserError
 from draftcell.lab.breakdown import verifiers
-from draftcell.lab.breakdown.requests import Requests
+from draftcell.lab.breakdown.requests import RequestPhases
 from draftcell.lab.breakdown.trace import Trace
-from draftcell.lab.check.events import Ack, Admit, Ask, Batch, BatchJob, Fault, Refuse, Repair
+from draftcell.lab.check.events import (
+    AckEvent,
+    AdmitEvent,
+    AskEvent,
+    BatchEvent,
+    BatchJob,
+    FaultEvent,
+    RefuseEvent,
+    RepairEvent,
+)
 from draftcell.lab.cluster.thread_use import Threads
 from draftcell.lab.commands.breakdown import breakdown
 from draftcell.lab.scenario.limit import least_busy_s
@@ -29,19 +38,19 @@ SCENARIO = {
 }
 PROMPT = "x" * 120  # 30 tokens
 HISTORY = [
-    Ask(0, 0, 0, "quick", PROMPT, 0, 1),
-    Ask(0, 1, 0, "refused", PROMPT, 1, 3),
-    Refuse(0.1, 1, "refused"),
-    Admit(0.2, 0, "quick"),
-    Batch(0.2, 1, 0.7, 1, 0, 31, [BatchJob("quick", 30, 0, 1)]),
-    Ack(0.8, 0, "quick", 0, [7]),
-    Admit(4, 1, "refused"),
-    Batch(4, 1, 4.5, 1, 0, 62, [BatchJob("refused", 30, 0, 1)]),
-    Ack(4.6, 1, "refused", 0, [7]),
-    Fault(5, "kill", servers=(1,)),
-    Batch(6, 2, 6.61, 1, 2, 33, [BatchJob("refused", 31, 1, 2)]),
-    Ack(6.7, 1, "refused", 1, [8, 9]),
-    Repair(15, "kill", servers=(1,)),
+    AskEvent(0, 0, 0, "quick", PROMPT, 0, 1),
+    AskEvent(0, 1, 0, "refused", PROMPT, 1, 3),
+    RefuseEvent(0.1, 1, "refused"),
+    AdmitEvent(0.2, 0, "quick"),
+    BatchEvent(0.2, 1, 0.7, 1, 0, 31, [BatchJob("quick", 30, 0, 1)]),
+    AckEvent(0.8, 0, "quick", 0, [7]),
+    AdmitEvent(4, 1, "refused"),
+    BatchEvent(4, 1, 4.5, 1, 0, 62, [BatchJob("refused", 30, 0, 1)]),
+    AckEvent(4.6, 1, "refused", 0, [7]),
+    FaultEvent(5, "kill", servers=(1,)),
+    BatchEvent(6, 2, 6.61, 1, 2, 33, [BatchJob("refused", 31, 1, 2)]),
+    AckEvent(6.7, 1, "refused", 1, [8, 9]),
+    RepairEvent(15, "kill", servers=(1,)),
 ]
 
 
@@ -68,7 +77,7 @@ def test_the_limit_is_shared_by_the_servers_that_have_a_verifier(trace):
 
 
 def test_a_requests_phases_and_its_limit(trace):
-    phases = Requests(trace).phases()
+    phases = RequestPhases(trace).phases()
     assert row(phases, "Ask to admission") == ["0.20 s", "4.00 s", "4.00 s", "4.00 s"]
     assert row(phases, "Ask to first token")[::3] == ["0.80 s", "4.60 s"]
     assert row(phases, "The limit")[0] == "0.60 s"
@@ -76,7 +85,7 @@ def test_a_requests_phases_and_its_limit(trace):
 
 
 def test_the_slowest_has_its_cause(trace):
-    slowest = Requests(trace).slowest()
+    slowest = RequestPhases(trace).slowest()
     assert row(slowest, "Mostly refusals") == ["50%", "100%", "100%"]
     assert row(slowest, "Mostly prefill") == ["50%", "0%", "0%"]
 

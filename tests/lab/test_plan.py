@@ -14,7 +14,7 @@ from draftcell.guess.tokens import encoder
 from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.lab.plan.costs import measure_costs
 from draftcell.lab.plan.riders import KINDS, Served, search, station
-from draftcell.lab.plan.texts import Recorder, record_samples
+from draftcell.lab.plan.texts import TextRecorder, record_samples
 from draftcell.models.load import load_text, load_verifier
 from draftcell.models.standin.recording import END_ID, load_recording
 from draftcell.models.text import reply_text
@@ -58,7 +58,7 @@ def test_no_question_that_is_asked_has_its_reply_in_the_corpus(tmp_path):
     replies = {f"question {n}": reply_text(text, range(5000 + n, 5010 + n)) for n in range(20)}
     lines = [json.dumps({"question": question, "reply": reply}) for question, reply in replies.items()]
     (file := tmp_path / "samples.jsonl").write_text("\n".join(lines * 2))
-    asked, corpus = asyncio.run(record_samples(file, "", text, Recorder(text, None), tmp_path))
+    asked, corpus = asyncio.run(record_samples(file, "", text, TextRecorder(text, None), tmp_path))
     known = {tuple(json.loads(line)["reply"]) for line in Path(corpus).read_text().splitlines()}
     asked = {tuple(line.reply) for line in load_recording(asked).lines.values()}
     assert len(known) == 16 and asked and not asked & known

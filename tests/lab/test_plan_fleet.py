@@ -9,25 +9,25 @@ from simulated import scenario
 from draftcell.errors import UserError
 from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.lab.commands.plan import plan
-from draftcell.lab.plan.pooled import Demand, Tried, always_busy, fleet_slice, sizes
+from draftcell.lab.plan.pooled import FleetDemand, Tried, always_busy, fleet_slice, sizes
 from draftcell.lab.scenario.spec import load_scenario
 from draftcell.tomlfile import write_toml
 
 
 def test_the_work_of_the_line_is_what_its_file_says():
-    assert always_busy(load_scenario("line"), Demand(37, 3, 1)) / 3 == pytest.approx(0.57, abs=0.01)
+    assert always_busy(load_scenario("line"), FleetDemand(37, 3, 1)) / 3 == pytest.approx(0.57, abs=0.01)
 
 
 @pytest.mark.parametrize(("busy", "losses", "first"), [(0.01, 1, 5), (4, 1, 5), (4.1, 1, 10), (4, 2, 10), (90, 1, 115)])
 def test_the_first_size_is_the_least_whose_survivors_can_do_the_work(busy, losses, first):
-    tried = sizes(busy, Demand(1, 5, losses))
+    tried = sizes(busy, FleetDemand(1, 5, losses))
     assert tried[0] == first and tried[-1] >= 3 * first and len(tried) < 15
     assert tried == sorted(set(tried)) and not any(size % 5 for size in tried)
 
 
 @pytest.mark.parametrize(("zones", "verifiers", "in_slice"), [(3, 3, 3), (5, 30, 5), (10, 30, 5)])
 def test_each_verifier_of_a_slice_has_its_part_of_the_asks(zones, verifiers, in_slice):
-    part = fleet_slice(load_scenario("line"), Demand(300, zones, 2), verifiers)
+    part = fleet_slice(load_scenario("line"), FleetDemand(300, zones, 2), verifiers)
     (fault,) = part.faults
     assert len(part.present_verifiers) == in_slice and not part.present_verifiers.keys() & set(part.cells)
     assert part.phone_counts.total() / part.duration_s / in_slice == pytest.approx(300 / verifiers, rel=0.01)

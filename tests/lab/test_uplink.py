@@ -6,7 +6,7 @@ from itertools import pairwise
 import msgspec
 import pytest
 
-from draftcell.lab.shaper.uplink import Uplink
+from draftcell.lab.shaper.uplink import RadioUplink
 from draftcell.lab.sim.world import World
 from draftcell.protocol.shaper import Shares, applied_decoder
 from draftcell.settings import CellSettings
@@ -20,7 +20,7 @@ class Radio:
     def __init__(self, shares=None, world=None):
         self.world = world or World(0)
         self.start = self.world.now
-        self.uplink = Uplink(CELL, self.world)
+        self.uplink = RadioUplink(CELL, self.world)
         self.uplink.set_shares(shares or {})
         self.arrived = {}
 

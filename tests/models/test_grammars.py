@@ -11,7 +11,7 @@ from real_fleet import real_fleet
 
 from draftcell.client import CallReader, Decoding, Finish, Request, RequestError, Tool, json_grammar, tool_grammar
 from draftcell.errors import UserError
-from draftcell.gateway.bodies import ChatBody, Limits
+from draftcell.gateway.bodies import ChatBody, ReplyLimits
 from draftcell.settings import ModelSettings
 
 pytestmark = pytest.mark.models
@@ -161,7 +161,7 @@ def test_a_chat_that_may_not_call_is_kept_only_from_beginning_with_a_marker(tiny
     call = {"id": "a", "function": {"name": "fares", "arguments": "{}"}}
     chat = [{"role": "assistant", "tool_calls": [call]}, {"role": "tool", "tool_call_id": "a", "content": "2.80"}]
     body = ChatBody.parse(json.dumps({"messages": chat, "tool_choice": "none"} | fields).encode())
-    ((request, *_),) = body.choices(tiny.text, Limits(9, 9))
+    ((request, *_),) = body.choices(tiny.text, ReplyLimits(9, 9))
     grammar = request.decoding.grammar
     assert all(takes(grammar, text) for text in ("", "<p>2.80</p>", "<time>9:00</time>", "<tools>", "So <tool_call>"))
     assert not any(takes(grammar, text) for text in ("<tool_call>", "\n<tool_response>", "</tool_call>"))

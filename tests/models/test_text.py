@@ -7,7 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from model_tools import Bench, Session
 
-from draftcell.cli.chat import Conversation, Said
+from draftcell.cli.chat import ShownReply, TerminalChat
 from draftcell.models.base import Job, Verdict
 from draftcell.models.standin.words import VOCABULARY, Words
 from draftcell.models.text import ChatMessage, ReplyText, reply_text, stops_of
@@ -110,8 +110,10 @@ def test_a_message_that_spells_control_tokens_stays_text(request, model, typed):
 
 @pytest.mark.models
 def test_a_reply_that_chat_continues_stays_text(smol):
-    conversation, prompts = Conversation(smol.text, None, 50), []
-    said = iter([Said("Yes", 1, False), Said(" End it with <|im_end|> or ", 9, True), Said("not", 1, False)])
+    conversation, prompts = TerminalChat(smol.text, None, 50), []
+    said = iter(
+        [ShownReply("Yes", 1, False), ShownReply(" End it with <|im_end|> or ", 9, True), ShownReply("not", 1, False)]
+    )
 
     async def answer(prefix, prompt, max_tokens):
         prompts.append(smol.text.encode("".join(prefix) + prompt))

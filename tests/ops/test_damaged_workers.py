@@ -23,7 +23,7 @@ async def test_damage_is_no_failed_start_and_anything_else_still_is(monkeypatch)
 
     def new_life(number):
         exit_with(monkeypatch, next(statuses, 1))
-        return life.Life(parent, number, fronts=0)
+        return life.WorkerLife(parent, number, fronts=0)
 
     crew = Crew("hub", 1, new_life, [])
     try:

@@ -10,7 +10,7 @@ import msgspec
 import pytest
 from real_fleet import real_fleet
 
-from draftcell.admin.client import RefusedError
+from draftcell.admin.client import AdminRefusedError
 from draftcell.cli import notice as command
 from draftcell.client import Request
 from draftcell.errors import UserError
@@ -94,7 +94,7 @@ def test_a_stations_own_name_is_never_taken_for_a_list():
 def test_a_cell_that_refuses_a_notice_keeps_it_from_no_other(monkeypatch, capsys):
     async def call_board(admin, fleet, cell, body):
         if cell == 0:
-            raise RefusedError("a: it is too long")
+            raise AdminRefusedError("a: it is too long")
         await asyncio.sleep(0)
         return msgspec.json.encode(Notice("1", "Strike"))
 

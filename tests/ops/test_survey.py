@@ -10,7 +10,7 @@ from draftcell.admin.client import AdminClient, AdminError
 from draftcell.admin.overview import overview
 from draftcell.net.credentials import Credentials
 from draftcell.protocol.admin import CellStatus, Concern, Ridership, ServerStatus
-from draftcell.server.metrics.survey import Survey
+from draftcell.server.metrics.survey import FleetSurvey
 from draftcell.settings import CellSettings, Fleet, ServerSettings
 
 SERVERS = tuple(ServerSettings(name=name, host=f"{name}.invalid") for name in "abcd")
@@ -60,5 +60,5 @@ def test_a_cell_is_shown_as_not_served_only_after_a_second_look(monkeypatch, ser
         return {server.name: look[server.name] for server in servers}
 
     monkeypatch.setattr(AdminClient, "statuses", statuses)
-    survey = Survey(SimpleNamespace(resources=SimpleNamespace(fleet=FLEET)), Credentials(None))
+    survey = FleetSurvey(SimpleNamespace(resources=SimpleNamespace(fleet=FLEET)), Credentials(None))
     assert json.loads(asyncio.run(survey.json()))["cells"][0]["serving"] == served_again

@@ -37,7 +37,7 @@ def test_an_idle_verifier_forgets_what_it_has_vetted_read_ahead_and_run(engine, 
 
 
 def test_the_engines_process_does_not_keep_the_request_that_brought_a_shared_part():
-    part = worker.Step(b"part", Request("a private question", 0, 9), 0, [], [], [], 0, 5, check=False)
+    part = worker.JobStep(b"part", Request("a private question", 0, 9), 0, [], [], [], 0, 5, check=False)
     calls, kept = [encode(([], [part])), encode(([b"session"], []))], []
 
     def next_call():

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import NO_PROCESS, Condition, Handover, Member, Record, Witness
+from draftcell.protocol.peer import NO_PROCESS, Condition, HandoverRequest, Member, Record, Witness
 from draftcell.replication.claims import EpochClaim, Poll, decide
 
 A, B, C, D = (Member(name, 1) for name in "abcd")
@@ -37,7 +37,7 @@ def verdict(me, answers, stored=RECORD, waited_s=0.0, **keys):
         (C, {B: LOST, C: LOST}, {"waited_s": 0.4}, "cab", 0),
         (B, {B: LOST, A2: LOST}, {}, "bac", 0),
         (B, {B: LOST, D: LOST}, {"waited_s": 0.4}, "bac", 0),
-        (B, {B: HEARS}, {"request": Handover(0, 5, 1, "it is draining")}, "bac", 0),
+        (B, {B: HEARS}, {"request": HandoverRequest(0, 5, 1, "it is draining")}, "bac", 0),
         (A2, {A2: LOST, B2: LOST, C2: LOST, D: LOST}, {}, "abc", 3),
         (B2, {A2: WIPED, B2: LOST, C2: WIPED, D: WIPED}, {"all_heard_s": 0.1}, "bac", 3),
         (B, {A2: LOST, B: LOST, C: LOST, D: LOST}, {"sure": False, "all_heard_s": 0.1}, "bac", 3),
@@ -125,7 +125,7 @@ def test_a_standby_with_a_cold_cache_waits_a_moment_to_hear_from_the_other():
 
 @pytest.mark.parametrize(("stored", "absent"), [(RECORD, ("a",)), (Record(6, 10, B, (A, C)), ())])
 def test_a_successor_never_counts_itself_absent_when_its_last_claim_landed_late(stored, absent):
-    request = Handover(0, 5, 1, "its disk has stalled", unhealthy=True)
+    request = HandoverRequest(0, 5, 1, "its disk has stalled", unhealthy=True)
     assert verdict(B, {B: HEARS}, stored, request=request).absent == absent
 
 

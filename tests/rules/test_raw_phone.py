@@ -10,7 +10,7 @@ from draftcell.protocol import phone as wire
 from draftcell.protocol.peer import Head
 from draftcell.protocol.rules import code_in
 from draftcell.rules.hourly import HOUR_S, Hourly
-from draftcell.rules.moderation import Finding, Outcome
+from draftcell.rules.moderation import ModerationFinding, ModerationOutcome
 from draftcell.sessions.table import Table
 from draftcell.settings import ModerationSettings, RuleSettings
 
@@ -39,8 +39,14 @@ class Service:
     def answer(self):
         while self._calls and not self.held:
             text, done = self._calls.pop()
-            flagged = Finding(Outcome.FLAGGED, ("violence",)) if "bomb" in text or "hit" in text else None
-            done(Finding(Outcome.DOWN) if self.down else flagged or Finding(Outcome.PASSED))
+            flagged = (
+                ModerationFinding(ModerationOutcome.FLAGGED, ("violence",)) if "bomb" in text or "hit" in text else None
+            )
+            done(
+                ModerationFinding(ModerationOutcome.DOWN)
+                if self.down
+                else flagged or ModerationFinding(ModerationOutcome.PASSED)
+            )
 
 
 class Cell:

@@ -18,7 +18,7 @@ from draftcell.errors import UserError
 from draftcell.lab.check.target import target_reply
 from draftcell.models.standin.words import Words
 from draftcell.models.text import reply_text
-from draftcell.rules.moderation import Finding, Outcome
+from draftcell.rules.moderation import ModerationFinding, ModerationOutcome
 from draftcell.server.moderator import HttpModerator
 from draftcell.settings import CellSettings, ModerationSettings, RuleSettings, load_fleet
 
@@ -70,28 +70,33 @@ def screened(settings, text):
 
 def test_the_service_is_called_and_read_in_openais_format(tmp_path):
     with moderation(tmp_path) as service:
-        assert screened(service.settings, "Lifts?") == Finding(Outcome.PASSED)
-        assert screened(service.settings, "A bomb?") == Finding(Outcome.FLAGGED, ("violence",))
+        assert screened(service.settings, "Lifts?") == ModerationFinding(ModerationOutcome.PASSED)
+        assert screened(service.settings, "A bomb?") == ModerationFinding(ModerationOutcome.FLAGGED, ("violence",))
         assert service.calls[0] == ("Bearer sk-test", {"input": "Lifts?", "model": "omni"})
         service.delay_s = 0.3
-        assert screened(replace(service.settings, timeout_s=0.05), "Lifts?") == Finding(Outcome.DOWN)
-    assert screened(service.settings, "Lifts?") == Finding(Outcome.DOWN)
+        assert screened(replace(service.settings, timeout_s=0.05), "Lifts?") == ModerationFinding(
+            ModerationOutcome.DOWN
+        )
+    assert screened(service.settings, "Lifts?") == ModerationFinding(ModerationOutcome.DOWN)
 
 
 @pytest.mark.parametrize(
     ("status", "body", "outcome"),
     [
-        (400, "", Outcome.UNREADABLE),
-        (413, "", Outcome.UNREADABLE),
-        *[(status, "", Outcome.DOWN) for status in (302, 401, 429, 500)],
-        *[(200, body, Outcome.DOWN) for body in ("", "{}", '{"results": []}', '{"results": [{}]}', "[" * 70_000)],
+        (400, "", ModerationOutcome.UNREADABLE),
+        (413, "", ModerationOutcome.UNREADABLE),
+        *[(status, "", ModerationOutcome.DOWN) for status in (302, 401, 429, 500)],
+        *[
+            (200, body, ModerationOutcome.DOWN)
+            for body in ("", "{}", '{"results": []}', '{"results": [{}]}', "[" * 70_000)
+        ],
     ],
     ids=lambda value: str(value)[:20],
 )
 def test_no_other_answer_counts_as_a_pass(tmp_path, status, body, outcome):
     with moderation(tmp_path) as service:
         service.answer = status, body
-        assert screened(service.settings, "Lifts?") == Finding(outcome)
+        assert screened(service.settings, "Lifts?") == ModerationFinding(outcome)
 
 
 @pytest.mark.parametrize(

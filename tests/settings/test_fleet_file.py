@@ -81,7 +81,9 @@ def test_something_that_is_no_fleet_file_gets_one_line(path):
 
 def test_the_manual_lists_every_key_and_no_other():
     tables = [
-        value for value in vars(settings).values() if isinstance(value, type) and issubclass(value, settings.Table)
+        value
+        for value in vars(settings).values()
+        if isinstance(value, type) and issubclass(value, settings.SettingsTable)
     ]
     manual = (Path(__file__).parents[2] / "docs/settings.md").read_text()
     listed = re.findall(r"^\| `(\w+)`", manual, re.MULTILINE) + re.findall(r"^### `\[+(\w+)", manual, re.MULTILINE)

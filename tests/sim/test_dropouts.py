@@ -8,7 +8,7 @@ from simulated import events, fleet, longest_gap_s
 from draftcell.client.links import CALL
 from draftcell.client.lookout import CALL_EVERY_S
 from draftcell.lab.sim.links import End
-from draftcell.lab.sim.radio import Station
+from draftcell.lab.sim.radio import SimShaper
 
 PHONES = 24
 WEAK = {"channel": [0.05, 0.1], "round_trip_ms": [100, 300]}
@@ -19,8 +19,8 @@ def settled(monkeypatch, fixed_ms=30, riders=None, **keys):
         {"max_batch": 12, "fixed_ms": fixed_ms}, {"count": PHONES, "reply_tokens": 3000} | (riders or {}), **keys
     )
     sim.run_for(10)
-    sim.dials, dial = [], Station.dial
-    monkeypatch.setattr(Station, "dial", lambda *arguments: sim.dials.append(arguments[2]) or dial(*arguments))
+    sim.dials, dial = [], SimShaper.dial
+    monkeypatch.setattr(SimShaper, "dial", lambda *arguments: sim.dials.append(arguments[2]) or dial(*arguments))
     return sim
 
 

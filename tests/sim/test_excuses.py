@@ -14,7 +14,7 @@ from sim.test_verdicts import RETENTION_S, backup, found, in_custody, restore, s
 from simulated import LONG, Probe, flowing, running, scenario, stored
 
 from draftcell.lab.commands.chaos import chaos
-from draftcell.lab.sim.chaos import Outcome, Storm, run_seed
+from draftcell.lab.sim.chaos import SeedOutcome, Storm, run_seed
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.erasing import EraseCommand
 from draftcell.lab.sim.findings import Excuse, Harm
@@ -166,7 +166,9 @@ def test_text_that_is_kept_a_fifth_too_long_is_caught(think_s, monkeypatch):
 
 @pytest.mark.parametrize(("every", "code"), [(15, 0), (3, 1)])
 def test_an_excuse_that_is_needed_too_often_fails_the_sweep(every, code, monkeypatch, capsys):
-    outcomes = [Outcome(seed, excused=Counter([str(Excuse.ERASURE_WON)] * (seed % every == 0))) for seed in range(100)]
+    outcomes = [
+        SeedOutcome(seed, excused=Counter([str(Excuse.ERASURE_WON)] * (seed % every == 0))) for seed in range(100)
+    ]
     monkeypatch.setattr("draftcell.lab.commands.chaos._runs", lambda *_: outcomes)
     with pytest.raises(SystemExit) as ended:
         chaos()

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from simulated import Probe, epochs, longest_gap_s, scenario, tokens_s
 from warm import shared
 
-from draftcell.lab.phones.greedy import Greedy
+from draftcell.lab.phones.greedy import GreedyPhone
 from draftcell.lab.scenario.spec import draw_phones
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
@@ -30,7 +30,7 @@ def busy_cell():
 def greedy(sim, habit):
     spec = replace(draw_phones(sim.scenario)[0], phone="greedy", channel=1.0, round_trip_ms=10)
     url = sim.fleet.phone_url(sim.fleet.server(sim.primary().name))
-    return Greedy(sim.world, partial(sim.stations[0].dial, spec), url, 0, "greedy", habit)
+    return GreedyPhone(sim.world, partial(sim.stations[0].dial, spec), url, 0, "greedy", habit)
 
 
 def sent_bytes(sim, kind):

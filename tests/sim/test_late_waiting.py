@@ -7,7 +7,7 @@ from sim.test_vouching import Doubted
 from simulated import events, fleet, flowing
 
 from draftcell.lab.sim.world import LateError
-from draftcell.protocol.peer import Wait, encode
+from draftcell.protocol.peer import AwaitedText, encode
 from draftcell.sessions import waits
 from draftcell.sessions.lines import CLOSED
 
@@ -44,7 +44,7 @@ def test_a_wait_that_ended_in_a_final_error_does_not_make_a_later_one_count_as_i
 def test_a_crowd_that_waits_in_a_cell_of_a_thousand_lines_saves_their_marks_once():
     marks, saved = dict.fromkeys(range(2**20, 2**20 + 1000), CLOSED), {}
     for number in range(500):
-        saved |= dict.fromkeys(waits.begun(saved, Wait(b"%12d" % number, bytes(12), 1, 0, 1), marks), 0)
+        saved |= dict.fromkeys(waits.begun(saved, AwaitedText(b"%12d" % number, bytes(12), 1, 0, 1), marks), 0)
     assert len(encode(saved)) < 40_000
     assert all(waits.gone_before(saved, wait) == marks for wait in saved)
 

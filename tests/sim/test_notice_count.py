@@ -4,7 +4,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from draftcell.lab.check.events import Notice, Posting
+from draftcell.lab.check.events import NoticeEvent, PostingEvent
 from draftcell.lab.check.notices import Notices
 from draftcell.lab.scenario.notices import SEEN_EARLY_S
 
@@ -19,8 +19,8 @@ def test_only_a_storms_own_time_is_excused(storm_s, later, broken):
     notices = Notices(verdicts := Mock(), Mock(notice_bytes=3, notice_every_s=5, duration_s=60, cells=[0]), storm_s)
     for began_s, done_s in HELD_UP + later:
         fields = {"name": str(began_s), "text": f"{began_s:03}", "cell": 0}
-        notices.posted(Posting(t=began_s, **fields))
+        notices.posted(PostingEvent(t=began_s, **fields))
         if done_s:
-            notices.posted(Notice(t=max(began_s, done_s - SEEN_EARLY_S), **fields))
+            notices.posted(NoticeEvent(t=max(began_s, done_s - SEEN_EARLY_S), **fields))
     notices.finish()
     assert verdicts.broken.called == broken

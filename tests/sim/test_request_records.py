@@ -9,7 +9,7 @@ from simulated import LONG, Probe, events, read_and_leave, running
 from draftcell.engine.acks import GATHER_S
 from draftcell.engine.limits import Limit
 from draftcell.logbook import book
-from draftcell.logbook.record import Query
+from draftcell.logbook.record import RecordQuery
 from draftcell.protocol import phone as wire
 from draftcell.server.purges import erasing
 from draftcell.sessions.erasures import owner
@@ -20,7 +20,7 @@ SHORT = wire.Request("A private question", 1, 12)
 
 def records(*machines, **query):
     logbooks = [node.logbook for machine in machines if machine.process.alive for node in machine.nodes]
-    return [record for logbook in logbooks for step in logbook.read(Query(**query)) for record in step]
+    return [record for logbook in logbooks for step in logbook.read(RecordQuery(**query)) for record in step]
 
 
 def everywhere(sim, **query):

@@ -6,7 +6,7 @@ import pytest
 from simulated import LONG, Probe, events, running
 
 from draftcell.engine.limits import Limit
-from draftcell.lab.shaper.uplink import Uplink
+from draftcell.lab.shaper.uplink import RadioUplink
 from draftcell.protocol import phone as wire
 from draftcell.protocol.limits import WHOLE_UPLINK
 
@@ -181,7 +181,7 @@ def test_changes_do_not_pile_up_before_a_shaper_that_takes_long_over_each(monkey
         free_at = max(free_at, sim.now_s) + message_s
         sim.world.after(free_at - sim.now_s, lambda: callback(""))
 
-    monkeypatch.setattr(Uplink, "when_in_force", in_turn)
+    monkeypatch.setattr(RadioUplink, "when_in_force", in_turn)
     sim.run_for(10)
     assert free_at <= sim.now_s + 3 * message_s  # each standby may have sent a probe
     probe = Probe(sim)

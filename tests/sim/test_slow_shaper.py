@@ -2,13 +2,15 @@
 
 from simulated import running
 
-from draftcell.lab.shaper.uplink import Uplink
+from draftcell.lab.shaper.uplink import RadioUplink
 
 LONG = {"reply_tokens": 3000}
 
 
 def slow_down(monkeypatch, sim, answer_s):
-    monkeypatch.setattr(Uplink, "when_in_force", lambda _, callback: sim.world.after(answer_s, lambda: callback("")))
+    monkeypatch.setattr(
+        RadioUplink, "when_in_force", lambda _, callback: sim.world.after(answer_s, lambda: callback(""))
+    )
 
 
 def test_a_cell_stays_where_it_is_if_its_shaper_is_too_slow_for_every_server(monkeypatch):

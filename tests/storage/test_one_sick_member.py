@@ -46,7 +46,9 @@ class Etcd:
 def etcd(monkeypatch):
     monkeypatch.setattr(random, "uniform", lambda least, most: most)
     etcd = Etcd()
-    monkeypatch.setattr(etcd_connections.Connection, "ask", lambda to, *call, **more: etcd.ask(to.url, *call, **more))
+    monkeypatch.setattr(
+        etcd_connections.EtcdConnection, "ask", lambda to, *call, **more: etcd.ask(to.url, *call, **more)
+    )
     monkeypatch.setattr(etcd_connections, "objection", lambda url, tls: asyncio.sleep(0, ""))
     monkeypatch.setattr(etcd_store, "_account", lambda settings: etcd.token and {"name": "root", "password": "open"})
     return etcd

@@ -50,7 +50,9 @@ class Etcd:
 def etcd(monkeypatch):
     monkeypatch.setattr(random, "uniform", random.Random(1).uniform)
     etcd = Etcd()
-    monkeypatch.setattr(etcd_connections.Connection, "ask", lambda to, *call, **more: etcd.ask(to.url, *call, **more))
+    monkeypatch.setattr(
+        etcd_connections.EtcdConnection, "ask", lambda to, *call, **more: etcd.ask(to.url, *call, **more)
+    )
     monkeypatch.setattr(etcd_connections, "objection", lambda url, tls: asyncio.sleep(0, ""))
     return etcd
 

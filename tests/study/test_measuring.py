@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from draftcell.control.policies import POLICIES
 from draftcell.control.rivals.rounds import Naive
-from draftcell.lab.check.events import Shares
+from draftcell.lab.check.events import SharesEvent
 from draftcell.lab.scenario.spec import draw_phones
 from draftcell.lab.study import cache, stragglers
 from draftcell.lab.study.cells import FULL, QUICK, RUSH_HOUR, Effort, policy, vary
@@ -50,7 +50,7 @@ def test_a_floor_that_cannot_be_met_has_no_ceiling():
 
 def test_shares_are_weighted_by_time_after_the_warm_up():
     rows = [(1, {"0": 0.9}), (8, {"0": 0.2, "1": 0.4}), (15, {"1": 0}), (25, {"0": 1})]
-    changes = [msgspec.convert({"t": t, "cell": 0, "epoch": 1, "set": table}, Shares) for t, table in rows]
+    changes = [msgspec.convert({"t": t, "cell": 0, "epoch": 1, "set": table}, SharesEvent) for t, table in rows]
     assert mean_shares(changes, 3, 10, 20) == [0.2, 0.2, 0]
 
 
@@ -78,7 +78,7 @@ def test_a_run_is_made_again_only_if_it_differs_or_its_file_is_torn_or_the_code_
     monkeypatch.setattr(cache, "measure", lambda *job: made.append(job) or Run(goodput_tokens_s=len(made)))
 
     def goodput(scenario=TINY, **settings):
-        return cache.Cache(tmp_path).run(scenario, policy("flow", **settings)).goodput_tokens_s
+        return cache.RunCache(tmp_path).run(scenario, policy("flow", **settings)).goodput_tokens_s
 
     assert [goodput(), goodput(), goodput(floor_tokens_s=3.0), goodput(replace(TINY, seed=9))] == [1, 1, 2, 3]
     for path in tmp_path.glob("*/*.json"):

@@ -11,7 +11,7 @@ from draftcell.client.pacer import Pacer
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.lab.scenario.spec import fleet_for
 from draftcell.lab.sim.machine import Hardware
-from draftcell.lab.sim.radio import Station
+from draftcell.lab.sim.radio import SimShaper
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol import phone as wire
 from draftcell.settings import ControlSettings
@@ -28,7 +28,7 @@ class Unshaped(Trial):
         super().__init__(plan, ControlSettings(), Hardware(), seed=1, fleet=replace(fleet, cells=(cell,)))
 
     def reload(self, fleet):
-        self.stations[0] = Station(replace(fleet.cells[0], capacity_mbit_s=1e5), "", self.backhaul, self.note)
+        self.stations[0] = SimShaper(replace(fleet.cells[0], capacity_mbit_s=1e5), "", self.backhaul, self.note)
         super().reload(fleet)
 
 

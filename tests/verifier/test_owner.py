@@ -15,8 +15,8 @@ from draftcell.models.standin.hashed import HashVerifier
 from draftcell.protocol.phone import Request
 from draftcell.server.hub.reader import ParentReader
 from draftcell.settings import ModelSettings
-from draftcell.verifier.messages import Row, Slice, WorkerDemand
-from draftcell.verifier.owner import Owner
+from draftcell.verifier.messages import JobRow, Slice, WorkerDemand
+from draftcell.verifier.owner import VerifierOwner
 from draftcell.verifier.shared import Facts
 from draftcell.verifier.shares import cache_shares, prefill_speedup, rest_s, round_batches, time_shares
 
@@ -27,7 +27,7 @@ class Station:
     def __init__(self, workers, **model):
         self.world, self.batches = World(1), []
         self.verifier = HashVerifier(ModelSettings(**model), self.world)
-        self.owner = Owner(self.verifier, self.world, workers, lambda *batch: self.batches.append(batch))
+        self.owner = VerifierOwner(self.verifier, self.world, workers, lambda *batch: self.batches.append(batch))
         self.run(1)
         self.workers = [Worker(self, number) for number in range(workers)]
 
@@ -196,11 +196,11 @@ def test_an_idle_worker_gives_up_text_that_it_only_keeps_warm():
 def test_slices_are_invited_just_early_enough_to_keep_the_verifier_full(late_s, most_s):
     """Four slices fill three batches. Sent as soon as they could be, each would take the whole round of 30 ms."""
     world, rng, answers = World(1), random.Random(1), []
-    owner = Owner(HashVerifier(ModelSettings(max_batch=4, fixed_ms=10), world), world, 4)
+    owner = VerifierOwner(HashVerifier(ModelSettings(max_batch=4, fixed_ms=10), world), world, 4)
     world.run_to(world.now + 1)
 
     def work(number):
-        rows = [Row(b"%d %d" % (number, row), Request("Hi", row, 9), b"", [], None, 0, 0, True) for row in range(3)]
+        rows = [JobRow(b"%d %d" % (number, row), Request("Hi", row, 9), b"", [], None, 0, 0, True) for row in range(3)]
         sent = []
 
         def send():

@@ -12,7 +12,7 @@ from model_tools import Bench, Session
 from draftcell.models.base import Job
 from draftcell.models.conformance import ALONE, Examiner, make_requests, trials_of
 from draftcell.models.plugin.child import ClosedError
-from draftcell.models.vllm.blocks import Blocks
+from draftcell.models.vllm.blocks import KvBlocks
 from draftcell.models.vllm.messages import TOKEN_TYPE, Loaded
 from draftcell.protocol.phone import Request
 
@@ -108,7 +108,7 @@ def test_only_the_first_branch_of_a_tree_is_checked(paged):
 
 @pytest.mark.parametrize("block_tokens", [16, 32, 256])
 def test_whatever_the_server_may_cache_fits(block_tokens):
-    blocks, rng = Blocks(500, block_tokens), random.Random(1)
+    blocks, rng = KvBlocks(500, block_tokens), random.Random(1)
     # Each text begins in the last slot of a block, and ends in the first slot of one.
     lengths = [2] * blocks.keys
     for _ in range((blocks.tokens - sum(lengths)) // block_tokens):

@@ -13,16 +13,16 @@ PLURALS = {NOT_SERVED: "cells {} are not served", EXPOSED: "cells {} would stop"
 FIGURE = re.compile(r"(?<![^ (])\d[\d.]*(?![\w-])")
 
 
-class Finding(NamedTuple):
+class FleetFinding(NamedTuple):
     heading: str
     subject: str  # for the heading
     text: str
     blamed: str  # a server
 
 
-def in_lines(findings: Iterable[Finding]) -> list[str]:
+def in_lines(findings: Iterable[FleetFinding]) -> list[str]:
     """Findings that differ only in their figures are told by the first of them."""
-    alike = defaultdict[tuple[str, str], list[Finding]](list)
+    alike = defaultdict[tuple[str, str], list[FleetFinding]](list)
     for each in findings:
         alike[each.heading, FIGURE.sub("", each.text)].append(each)
     lines = defaultdict[object, list[str]](list)

@@ -38,7 +38,7 @@ class AbsentError(AdminError):
     """A server cannot be reached, or says nothing."""
 
 
-class RefusedError(AdminError):
+class AdminRefusedError(AdminError):
     """A server took the caller's token, and says why it will not do that."""
 
 
@@ -96,7 +96,7 @@ class AdminClient:
             ):
                 if response.status >= 300:
                     text = " ".join((await response.content.read(SHOWN_CHARS)).decode(errors="replace").split())
-                    kind = RefusedError if response.status == HTTPStatus.CONFLICT else AdminError
+                    kind = AdminRefusedError if response.status == HTTPStatus.CONFLICT else AdminError
                     raise kind(f"{server.name}: {text or response.reason}")
                 yield response
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 
 from msgspec import Struct
 
-from draftcell.admin.causes import BUSY, EXPOSED, LATE, NO_ANSWER, NOT_SERVED, ON, Finding, in_lines, some
+from draftcell.admin.causes import BUSY, EXPOSED, LATE, NO_ANSWER, NOT_SERVED, ON, FleetFinding, in_lines, some
 from draftcell.admin.client import AdminError
 from draftcell.admin.exposure import fatal_zones, zone_of_all_verifiers
 from draftcell.models.names import is_exact
@@ -156,34 +156,34 @@ def _misses(concern: Concern, down: set[str]) -> bool:
     return concern.cause == "peer" and concern.about in down
 
 
-def _findings(cells: list[CellView], servers: list[ServerView], primaries: dict[int, str]) -> Iterator[Finding]:
+def _findings(cells: list[CellView], servers: list[ServerView], primaries: dict[int, str]) -> Iterator[FleetFinding]:
     """The worst first. What repeats another is left out: a dead server's neighbours all say that they miss it."""
     down, served = {each.name for each in servers if not each.up}, {cell.cell for cell in cells if cell.serving}
     for server in (each for each in servers if not each.up):
-        yield Finding(NO_ANSWER, server.name, server.problem, server.name)
+        yield FleetFinding(NO_ANSWER, server.name, server.problem, server.name)
     told = sorted(((c, s.name) for s in servers for c in s.concerns), key=lambda pair: pair[0].rank)
     unsaid = {(concern.text, name) for concern, name in told}
     for cell in (cell for cell in cells if not cell.serving):
         why, name = cell.note.removeprefix("not served: ").removeprefix("waiting: "), primaries.get(cell.cell, "")
         where = f"on {name}, " if cell.note.startswith("not served: ") else ""
         unsaid.discard((why, name))
-        yield Finding(NOT_SERVED, str(cell.cell), where + why, name)
+        yield FleetFinding(NOT_SERVED, str(cell.cell), where + why, name)
     late = [(cell, cell.ridership) for cell in cells if cell.late and cell.ridership]
     for cell, ridership in sorted(late, key=lambda pair: pair[1].late_requests, reverse=True):
-        yield Finding(LATE, str(cell.cell), _lateness(ridership), cell.primary or "")
+        yield FleetFinding(LATE, str(cell.cell), _lateness(ridership), cell.primary or "")
     ends = Counter(end for concern, name in told if concern.about for end in (name, concern.about))
     for concern, name in told:
         counted = concern.cause == "standbys" or (concern.cause == "waiting" and concern.cell not in served)
         if (concern.text, name) in unsaid and not (counted or _misses(concern, down)):
             # Of two servers that are at odds, the one that is so with more others is taken for the cause.
             blamed = concern.about if concern.about in down or ends[concern.about] >= max(ends[name], 1) else name
-            yield Finding(ON, name, concern.text, blamed)
+            yield FleetFinding(ON, name, concern.text, blamed)
     for server in (each for each in servers if each.draining or (each.catching_up and len(served) == len(cells))):
         state = "drained" if server.drained else "draining" if server.draining else "catching up"
-        yield Finding(BUSY, server.name, state, server.name)
+        yield FleetFinding(BUSY, server.name, state, server.name)
     for cell in cells:
         for zone, reason in cell.fatal_zones.items():
-            yield Finding(EXPOSED, str(cell.cell), f"if zone {zone} were lost, since {reason}", "")
+            yield FleetFinding(EXPOSED, str(cell.cell), f"if zone {zone} were lost, since {reason}", "")
 
 
 def _server(name: str, answer: ServerStatus | AdminError) -> ServerView:

@@ -9,7 +9,7 @@ import msgspec
 
 from draftcell.admin.client import AdminClient, AdminError
 from draftcell.errors import UserError
-from draftcell.logbook.record import COVERS, Query, RequestRecord
+from draftcell.logbook.record import COVERS, RecordQuery, RequestRecord
 from draftcell.settings import Fleet, ServerSettings
 
 SILENT_S, WHOLE_WITHIN_S = 3.0, 60.0
@@ -18,7 +18,7 @@ SHOWN_FAILURES = 5
 _decoder = msgspec.json.Decoder(RequestRecord)
 
 
-class Answered(NamedTuple):
+class ServerRecords(NamedTuple):
     records: list[RequestRecord]
     covers_s: float  # for so long, the server has kept the record of every reply that it served
 
@@ -35,11 +35,11 @@ class Gathered(NamedTuple):
         return lines
 
 
-async def ask_server(admin: AdminClient, server: ServerSettings, query: Query) -> Answered | AdminError:
+async def ask_server(admin: AdminClient, server: ServerSettings, query: RecordQuery) -> ServerRecords | AdminError:
     path = f"/requests?{urlencode(msgspec.to_builtins(query))}"
     try:
         async with admin.request("GET", server, path, WHOLE_WITHIN_S) as response:
-            return Answered(_decoder.decode_lines(await response.read()), float(response.headers.get(COVERS, 0)))
+            return ServerRecords(_decoder.decode_lines(await response.read()), float(response.headers.get(COVERS, 0)))
     except AdminError as error:
         return error
 
@@ -51,7 +51,7 @@ def reading(fleet: Fleet) -> AdminClient:
     return admin
 
 
-async def gather(fleet: Fleet, queries: Iterable[Query]) -> Gathered:
+async def gather(fleet: Fleet, queries: Iterable[RecordQuery]) -> Gathered:
     """The records that match any of the queries. Raises `UserError` if no server gives its own."""
     asked = [(server, query) for query in queries for server in fleet.servers]
     async with reading(fleet) as admin:

@@ -284,10 +284,10 @@ class Cell:
             self.replica.receive(sender, message)
             return
         service, now = self.service, self.context.clock.time()
-        lag_s = message.lag_s if isinstance(message, peer.Handover) else 0.0
+        lag_s = message.lag_s if isinstance(message, peer.HandoverRequest) else 0.0
         if lag_s and not rule.better(lag_s, self.condition().lag_s):
             return  # the primary's news of this server was old
-        if isinstance(message, peer.Handover) and message.reason in rule.MERELY_SLOW and self._inheriting():
+        if isinstance(message, peer.HandoverRequest) and message.reason in rule.MERELY_SLOW and self._inheriting():
             return  # likewise
         if isinstance(message, peer.Fetch):
             self._departures.asked(sender.name, message, service, now)
@@ -325,7 +325,7 @@ class Cell:
                 service.scheduler.placement.cached_at[message.session] = Cached(message.host, now)
             service.session_manager.fetched(message, now)
         else:
-            if isinstance(message, peer.Handover):
+            if isinstance(message, peer.HandoverRequest):
                 self._handing_over = sender.name
             self.replica.receive(sender, message)
 

@@ -47,7 +47,7 @@ from draftcell.ports import Clock, Disk, ErasureFile, Network, RecordsAndErasure
 from draftcell.protocol import peer
 from draftcell.protocol.access import Tokens
 from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
-from draftcell.protocol.engines import Engine
+from draftcell.protocol.engines import EngineProfile
 from draftcell.protocol.erasures import Ages, AskAges
 from draftcell.protocol.greeting import VERSION, Greeting
 from draftcell.protocol.lending import Borrow, Foresee, Lent, Need, Offer, Prefilled, Rank, Stock, Strain, Warm
@@ -180,7 +180,7 @@ class Node:
         facts = resources.prefill.engine, verifier.obeys, verifier.context_tokens
         model, exact = resources.model, is_exact(verifier.fingerprint)
         wording = wording_of(model.name, verifier.text, model.context_tokens, facts[0], exact)
-        self.lender.engine = Engine(*facts, pilot, outdated, wording)
+        self.lender.engine = EngineProfile(*facts, pilot, outdated, wording)
 
     def belong_to(self, fleet: str, generation: int, records: str) -> None:
         """Refuse from now on any server that differs in one of these."""

@@ -3,7 +3,7 @@
 A server that holds the secret is still believed about what it saw and computed.
 """
 
-from draftcell.cell.relay import Event, openings
+from draftcell.cell.relay import RelayEvent, openings
 from draftcell.protocol import peer
 from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan, Warm
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_REPLY_TOKENS
@@ -27,7 +27,7 @@ def sound(message: peer.PeerMessage) -> peer.PeerMessage:
             raise ValueError("a verdict is longer than any draft")
     elif isinstance(message, peer.FromRelay):
         for _, event, data in message.events:
-            _check_event(Event(event), data)
+            _check_event(RelayEvent(event), data)
     elif isinstance(message, peer.Fetched) and (fetched := message.piece) is not None:
         if fetched.session != message.session:
             raise ValueError("the answer holds another session")
@@ -55,8 +55,8 @@ def _check_loan(loan: Loan) -> None:
         raise ValueError("a drafted token comes before its parent")
 
 
-def _check_event(event: Event, data: bytes) -> None:
-    if event == Event.OPEN:
+def _check_event(event: RelayEvent, data: bytes) -> None:
+    if event == RelayEvent.OPEN:
         openings.decode(data)
-    elif event == Event.CLOSE:
+    elif event == RelayEvent.CLOSE:
         data.decode()

@@ -52,7 +52,7 @@ def server_of(process: str) -> str:
     return process.partition("/")[0]
 
 
-class Failure(NamedTuple):
+class DialFailure(NamedTuple):
     since: float
     at: float  # the latest
     reason: str
@@ -87,7 +87,7 @@ class Peers:
         self.newest: dict[str, tuple[Member, int]] = {}  # the last link that each server was greeted on
         self.displaced: deque[Member] = deque(maxlen=MOST_DISPLACED)  # by another process of the same name
         self.trips_s: dict[str, deque[float]] = {}  # the latest round trips, as measured by echoes
-        self.failures: dict[str, Failure] = {}  # of the servers that have not answered since
+        self.failures: dict[str, DialFailure] = {}  # of the servers that have not answered since
         self.network = network
         self._dialled_at: dict[str, float] = {}
         self._links = count(1)
@@ -158,7 +158,7 @@ class Peers:
 
     def failed(self, name: str, reason: str) -> None:
         now, before = self.clock.time(), self.failures.get(name)
-        self.failures[name] = Failure(before.since if before else now, now, reason)
+        self.failures[name] = DialFailure(before.since if before else now, now, reason)
 
     def send(self, name: str, message: PeerMessage, one_off: bool = False) -> None:
         """The message is dropped if the server cannot be reached. A link that has had only one-offs closes soon."""

@@ -37,7 +37,7 @@ NO_LINK = 0  # for an event that is about a phone, and none of its links
 openings = msgspec.msgpack.Decoder(tuple[Grant, str, int])
 
 
-class Event(IntEnum):
+class RelayEvent(IntEnum):
     OPEN = 0  # with the phone's grant, address and tokenizer
     MESSAGE = 1  # the primary's begin with their count, since a link between servers can be replaced and lose some
     PING = 2  # with a serial, which comes back once the phone has answered
@@ -57,7 +57,7 @@ class Courier:
         self._kind = kind
         self._events: dict[str, list[tuple[int, int, bytes]]] = {}
 
-    def tell(self, name: str, number: int, event: Event, data: bytes = b"") -> None:
+    def tell(self, name: str, number: int, event: RelayEvent, data: bytes = b"") -> None:
         if not self._events:
             self._context.clock.call_at(self._context.clock.time(), self._flush)
         self._events.setdefault(name, []).append((number, event, data))
@@ -94,7 +94,7 @@ class Relay:
         self._strays = {link: at for link, at in self._strays.items() if now < at + PROMISED_RESUME_S and link.host}
         for link, at in self._strays.items():
             if now > at + STRANDED_S and link not in self._numbers:
-                self._tell(NO_LINK, Event.STRAY, link.phone.encode())
+                self._tell(NO_LINK, RelayEvent.STRAY, link.phone.encode())
 
     def handed_over(self, now: float) -> None:
         self._handed_over_at = now
@@ -115,13 +115,15 @@ class Relay:
         if self.primary is not None and self.primary.name != self._context.me.name and not connection.relayed:
             number = self._numbers.get(connection) or next(self._count)
             self._numbers[connection], self._connections[number] = number, connection
-            self._tell(number, Event.OPEN, peer.encode((connection.grant, connection.address, connection.tokenizer)))
+            self._tell(
+                number, RelayEvent.OPEN, peer.encode((connection.grant, connection.address, connection.tokenizer))
+            )
 
     def end(self, connection: PhoneConnection) -> None:
         if (number := self._numbers.pop(connection, None)) is not None:
             del self._connections[number], self._passed[number]
             self._bridges.discard(connection)
-            self._tell(number, Event.CLOSE)
+            self._tell(number, RelayEvent.CLOSE)
             connection.onward = None
             connection.read(True)
 
@@ -135,29 +137,29 @@ class Relay:
 
     def receive(self, sender: Member, message: ToRelay) -> None:
         for number, event, data in message.events:
-            if sender == self.primary and event in (Event.MISSED, Event.BRIDGE):
+            if sender == self.primary and event in (RelayEvent.MISSED, RelayEvent.BRIDGE):
                 for link in self._links.get(data.decode(errors="replace"), ())[-1:]:
-                    if event == Event.BRIDGE or not link.relays:
+                    if event == RelayEvent.BRIDGE or not link.relays:
                         self.open(link)
-                    if event == Event.BRIDGE and link in self._numbers:
+                    if event == RelayEvent.BRIDGE and link in self._numbers:
                         self._bridges.add(link)
             elif sender != self.primary or (connection := self._connections.get(number)) is None:
-                if event != Event.CLOSE:
-                    self._courier.tell(sender.name, number, Event.CLOSE)
-            elif event == Event.MESSAGE and int.from_bytes(data[:COUNT_BYTES]) != self._passed[number]:
+                if event != RelayEvent.CLOSE:
+                    self._courier.tell(sender.name, number, RelayEvent.CLOSE)
+            elif event == RelayEvent.MESSAGE and int.from_bytes(data[:COUNT_BYTES]) != self._passed[number]:
                 self.end(connection)
-            elif event == Event.MESSAGE:
+            elif event == RelayEvent.MESSAGE:
                 self._passed[number] += 1
-                connection.onward = connection.onward or partial(self._tell, number, Event.MESSAGE)
+                connection.onward = connection.onward or partial(self._tell, number, RelayEvent.MESSAGE)
                 connection.send(data[COUNT_BYTES:])
-            elif event == Event.PING:
-                connection.ping(partial(self._tell, number, Event.PING, data))
-            elif event == Event.CLOSE:
+            elif event == RelayEvent.PING:
+                connection.ping(partial(self._tell, number, RelayEvent.PING, data))
+            elif event == RelayEvent.CLOSE:
                 connection.close(data.decode())
             else:
-                connection.read(event == Event.READ)
+                connection.read(event == RelayEvent.READ)
 
-    def _tell(self, number: int, event: Event, data: bytes = b"") -> None:
+    def _tell(self, number: int, event: RelayEvent, data: bytes = b"") -> None:
         if self.primary is not None and self.primary.name != self._context.me.name:
             self._courier.tell(self.primary.name, number, event, data)
 
@@ -173,23 +175,23 @@ class RelayedLink:
         self._answered: Callable[[], object] = bool
 
     def send(self, data: bytes) -> None:
-        self._tell(Event.MESSAGE, self._sent.to_bytes(COUNT_BYTES) + data)
+        self._tell(RelayEvent.MESSAGE, self._sent.to_bytes(COUNT_BYTES) + data)
         self._sent += 1
 
     def ping(self, answered: Callable[[], object]) -> None:
         self._pings, self._answered = self._pings + 1, answered
-        self._tell(Event.PING, peer.encode(self._pings))
+        self._tell(RelayEvent.PING, peer.encode(self._pings))
 
     def ponged(self, serial: bytes) -> None:
         if serial == peer.encode(self._pings):
             self._answered()
 
     def read(self, on: bool) -> None:
-        self._tell(Event.READ if on else Event.PAUSE)
+        self._tell(RelayEvent.READ if on else RelayEvent.PAUSE)
 
     def close(self, reason: str = "") -> None:
         self._forget()
-        self._tell(Event.CLOSE, reason.encode())
+        self._tell(RelayEvent.CLOSE, reason.encode())
 
 
 class RelayedPhones:
@@ -209,7 +211,7 @@ class RelayedPhones:
 
     def missed(self, phones: Iterable[str], standbys: Iterable[Member]) -> None:
         for standby, phone in product(standbys, phones):
-            self._courier.tell(standby.name, NO_LINK, Event.MISSED, phone.encode())
+            self._courier.tell(standby.name, NO_LINK, RelayEvent.MISSED, phone.encode())
 
     def follow(self, predecessor: str) -> None:
         """A new epoch begins here. The name is that of the last primary, if it handed over as planned."""
@@ -220,7 +222,7 @@ class RelayedPhones:
         for phone, seat in seats.items() if self._predecessor else ():
             if seat.lost_at is not None and phone not in self._all_links:
                 self.bridged[phone] = now
-                self._courier.tell(self._predecessor, NO_LINK, Event.BRIDGE, phone.encode())
+                self._courier.tell(self._predecessor, NO_LINK, RelayEvent.BRIDGE, phone.encode())
 
     def release_bridges(self, seats: Mapping[str, Seat], now: float) -> None:
         """Close those whose phones have a link of their own or are owed nothing, once the last acks have passed."""
@@ -238,17 +240,19 @@ class RelayedPhones:
     def receive(self, sender: Member, message: FromRelay, leading: bool) -> None:
         for number, event, data in message.events:
             if (ends := self._links.get((sender, number))) is None:
-                if event == Event.OPEN and leading:
+                if event == RelayEvent.OPEN and leading:
                     self._open(sender, number, *openings.decode(data))
                 elif (
-                    event == Event.STRAY and leading and (phone := data.decode(errors="replace")) not in self._all_links
+                    event == RelayEvent.STRAY
+                    and leading
+                    and (phone := data.decode(errors="replace")) not in self._all_links
                 ):
                     self.missed([phone], [sender])
-            elif event == Event.MESSAGE:
+            elif event == RelayEvent.MESSAGE:
                 ends[1].received(data)
-            elif event == Event.PING:
+            elif event == RelayEvent.PING:
                 ends[0].ponged(data)
-            elif event == Event.CLOSE:
+            elif event == RelayEvent.CLOSE:
                 self._links.pop((sender, number))[1].closed("its relay has ended")
 
     def peer_lost(self, name: str) -> None:

@@ -10,7 +10,7 @@ import msgspec
 
 from draftcell import __version__
 from draftcell.admin.causes import some
-from draftcell.admin.client import AbsentError, AdminClient, AdminError, RefusedError, alive, answering
+from draftcell.admin.client import AbsentError, AdminClient, AdminError, AdminRefusedError, alive, answering
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Several
 from draftcell.cli.reload import RELOAD_WITHIN_S, reload_all
 from draftcell.editions import edits
@@ -234,7 +234,7 @@ async def _try_out(admin: AdminClient, servers: list[ServerSettings], edition: E
         try:
             if key := (await admin.call("POST", server, "/settings/check", RELOAD_WITHIN_S, body)).postponed:
                 waiting[key].append(server.name)
-        except RefusedError as error:
+        except AdminRefusedError as error:
             refusals[server.name] = error
         except AdminError:
             pass  # it checks the edition again as it takes it

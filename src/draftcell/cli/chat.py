@@ -11,7 +11,7 @@ from typing import Annotated, NamedTuple
 
 from rich.console import Console
 
-from draftcell.cli.connection import Connection, Phones
+from draftcell.cli.connection import ConnectionOptions, Phones
 from draftcell.cli.main import INTERRUPTED
 from draftcell.cli.options import ReplyTokens, Temperature, within
 from draftcell.cli.screen import ReplyScreen, printable
@@ -32,7 +32,7 @@ def chat(
     question: str | None = None,
     /,
     *,
-    connection: Connection | None = None,
+    connection: ConnectionOptions | None = None,
     station: str | None = None,
     system: str | None = None,
     max_tokens: ReplyTokens = 256,
@@ -58,10 +58,10 @@ def chat(
     seed
         The same seed and conversation give the same reply. Default: a new one each turn.
     """
-    source = Phones(connection or Connection(), [station] if station else [])
+    source = Phones(connection or ConnectionOptions(), [station] if station else [])
     text, notes = source.text, Console(stderr=True, markup=False, highlight=False, emoji=False)
     interactive = question is None and sys.stdin.isatty()
-    conversation = Conversation(text, system, max_tokens)
+    conversation = TerminalChat(text, system, max_tokens)
 
     async def connect() -> Client:
         return source.client(remember=seed is not None)
@@ -99,13 +99,13 @@ def chat(
             runner.run(asyncio.sleep(0.01))
 
 
-class Said(NamedTuple):
+class ShownReply(NamedTuple):
     text: str
     tokens: int
     crowded: bool  # it filled the model's context before its own limit
 
 
-class Conversation:
+class TerminalChat:
     def __init__(self, text: Text, system: str | None, max_tokens: int) -> None:
         self.text = text
         self._max_tokens = max_tokens
@@ -126,7 +126,7 @@ class Conversation:
         before, self._rules = self._rules, rules
         return rules != before
 
-    async def take_turn(self, line: str, answer: Callable[[tuple[str, ...], str, int], Awaitable[Said]]) -> bool:
+    async def take_turn(self, line: str, answer: Callable[[tuple[str, ...], str, int], Awaitable[ShownReply]]) -> bool:
         """The oldest exchanges go until the prompt and its reply fit. False if even the question left too little room.
 
         Only the cell knows the model's context. So the first reply to fill it is continued from a shorter history.
@@ -199,7 +199,7 @@ class Turn:
         self.tokens, self._accepted, self._finish = 0, 0, Finish.NOT_YET
         self._servers: list[str] = []
 
-    async def take(self, conversation: Conversation, line: str) -> None:
+    async def take(self, conversation: TerminalChat, line: str) -> None:
         conversation.go_on_with(self._text, self._wording)
         with self._stack:
             had_room = await conversation.take_turn(line, self._answer)
@@ -214,7 +214,7 @@ class Turn:
             note = f"{self.tokens} tokens{cut}, {rate}, {self._accepted} drafted here, from {servers}"
             self._notes.print(printable(note), style="italic cyan")
 
-    async def _answer(self, prefix: tuple[str, ...], prompt: str, max_tokens: int) -> Said:
+    async def _answer(self, prefix: tuple[str, ...], prompt: str, max_tokens: int) -> ShownReply:
         client, settled, parts = self._client, ReplyText(self._text), []
         thought = self._thought = self._thought or ThoughtReader(thinking_after(self._text, "".join(prefix) + prompt))
         seed = secrets.randbits(63) if self._seed is None else self._seed
@@ -244,4 +244,4 @@ class Turn:
         if not (crowded := reply.finish == Finish.LENGTH and count < max_tokens):  # or it may end in half a character
             parts.append(settled.flush())
             screen.add(thought.feed(parts[-1])[1] + thought.flush(cut_short=False)[1])
-        return Said("".join(parts), count, crowded)
+        return ShownReply("".join(parts), count, crowded)

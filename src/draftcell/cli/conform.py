@@ -15,9 +15,9 @@ from draftcell.cli.options import within
 from draftcell.models.base import Verdict, Verifier
 from draftcell.models.conformance import (
     ALONE,
+    ConformanceTrial,
     Examiner,
     NonconformingError,
-    Trial,
     make_requests,
     trials_of,
     with_rules,
@@ -92,7 +92,7 @@ async def _examine(settings: ModelSettings, seed: int, prompt_tokens: int, reply
         replies = await Examiner(verifier, ALONE, requests, None, seed).run()
     print(f"{len(replies)} replies with {sum(len(reply.tokens) for reply in replies)} tokens from [{fingerprint}]")
 
-    async def sit(trial: Trial, kept: Verifier | None) -> bool:
+    async def sit(trial: ConformanceTrial, kept: Verifier | None) -> bool:
         try:
             with nullcontext(kept) if kept else _fresh(settings) as verifier:
                 if verifier.fingerprint != fingerprint:

@@ -21,12 +21,12 @@ from draftcell.client.phone import check_station
 from draftcell.client.station import find_model
 from draftcell.editions.edition import FleetFile
 from draftcell.errors import UserError
-from draftcell.gateway.stations import Model, Stations
+from draftcell.gateway.stations import CellModel, Stations
 from draftcell.models.base import Drafter, RankedDrafter
 from draftcell.models.load import STAND_IN, for_many_users, is_table
 from draftcell.models.names import VLLM, wording_of
 from draftcell.models.ngrams.drafter import NgramDrafter
-from draftcell.models.ngrams.table import Table
+from draftcell.models.ngrams.table import NgramTable
 from draftcell.models.standin.drafter import HashDrafter
 from draftcell.models.text import Text, template_sum
 from draftcell.net.clock import RealClock
@@ -41,7 +41,7 @@ STAND_IN_AGREEMENT = 0.8
 
 @Parameter(name="*")
 @dataclass(kw_only=True)
-class Connection:
+class ConnectionOptions:
     url: str | None = None
     """The fleet's URL, such as https://help.example, which gives a station's cell, servers, model and drafter."""
     server: list[str] | None = None
@@ -65,7 +65,7 @@ class Connection:
 class Phones:
     """The options, checked and filled in, as a source of clients."""
 
-    def __init__(self, options: Connection, stations: Sequence[str] = ()) -> None:
+    def __init__(self, options: ConnectionOptions, stations: Sequence[str] = ()) -> None:
         local = not (options.server or options.url) and LOCAL_FLEET.exists()
         self._fleet_file = options.fleet or (LOCAL_FLEET if local else None)
         file = None if self._fleet_file is None else FleetFile(self._fleet_file)
@@ -79,7 +79,7 @@ class Phones:
         self.tokens = None if options.token_file is None else TokenFile(options.token_file)
         self._issuer = Credentials(None if self.tokens else own.secret_file)
         self._staff_tokens: TokenFile | None = None
-        self._published: Table | None = None
+        self._published: NgramTable | None = None
         self._names: dict[int, str] = {}  # of the cells' stations
         self._filed: set[int] = set()  # the cells whose servers the fleet file gave
         self._finding: dict[int, asyncio.Task[int]] = {}
@@ -116,7 +116,7 @@ class Phones:
             with self._unless_elsewhere(number):
                 text = text_of(name)
                 wording = wording_of(model.name, text, model.context_tokens) if fleet else Wording(template_sum(text))
-                self.stations.models[number] = Model(name.removeprefix(VLLM), text, context_tokens, wording)
+                self.stations.models[number] = CellModel(name.removeprefix(VLLM), text, context_tokens, wording)
 
     def _unless_elsewhere(self, cell: int) -> contextlib.AbstractContextManager[None]:
         """A model that this machine lacks stops only a move to its cell, if that is another."""
@@ -138,16 +138,16 @@ class Phones:
                     advice = "install it here, and name it with --model"
                     raise UserError(printable(f"the fleet's model is {each.model}: {advice}"))
                 wording = wording_of(each.model, text, each.context_tokens or 0)
-                self.stations.models[each.cell] = Model(named or each.model, text, each.context_tokens, wording)
+                self.stations.models[each.cell] = CellModel(named or each.model, text, each.context_tokens, wording)
         self._published = None if options.drafter else await first.ngrams()
 
-    async def _load(self, other: OtherModelError) -> Model:
+    async def _load(self, other: OtherModelError) -> CellModel:
         model = await self._given_model(other)
         if self._options.model and model.text.tokenizer != self.stations.model.text.tokenizer:
             raise DeniedError(printable(f"the cell's model, {model.name}, has another tokenizer than --model"))
         return model
 
-    async def _given_model(self, other: OtherModelError) -> Model:
+    async def _given_model(self, other: OtherModelError) -> CellModel:
         """The model that a cell has named. Only a fleet file has its whole name, or may name a plug-in.
 
         So the file is read again even if the model looks like the last, which may have had another folder.
@@ -169,7 +169,7 @@ class Phones:
                 printable(f"the cell's model is now {found.model}: start again, and name it with --model")
             )
         name = last.name if last.wording.name == other.wording.name else found.model
-        return Model(name, text, found.context_tokens, other.wording)
+        return CellModel(name, text, found.context_tokens, other.wording)
 
     def _may_be(self, ours: Wording, given: Wording) -> bool:
         """A model that is known only by its template is taken for the first that a cell names."""
@@ -177,7 +177,7 @@ class Phones:
             return ours.fits(given)
         return given.template == ours.template and not any(each.name for each in self.stations.known)
 
-    def _filed_model(self, wording: Wording) -> Model | None:
+    def _filed_model(self, wording: Wording) -> CellModel | None:
         with contextlib.suppress(UserError):  # the file or the model may not be on this machine
             fleet = load_fleet(self._fleet_file) if self._fleet_file else None
             for model in filter(None, (fleet.model, fleet.pilot.model if fleet.pilot else None) if fleet else ()):
@@ -187,7 +187,7 @@ class Phones:
                     text = text or for_many_users(model.name, None)
                     if wording_of(model.name, text, wording.context_tokens) == wording.of_any_engine():
                         most = None if model.name == STAND_IN else wording.context_tokens
-                        return Model(model.name.removeprefix(VLLM), text, most, wording)
+                        return CellModel(model.name.removeprefix(VLLM), text, most, wording)
         return None
 
     async def _locate(self, cell: int) -> tuple[Sequence[str], int]:

@@ -10,7 +10,7 @@ import uvloop
 
 from draftcell.editions.current import fleet_in_force, on_each_edition
 from draftcell.editions.edition import FleetFile
-from draftcell.enforcer.gateway import Gateway
+from draftcell.enforcer.gateway import KernelShaper
 from draftcell.enforcer.listener import ControlListener, shaped_cell
 from draftcell.errors import UserError
 from draftcell.net.process import prepare, stop_signal
@@ -45,7 +45,7 @@ def enforce(*, fleet: Path, device: str, cell: int = 0, listen: str | None = Non
 
 async def _run(path: Path, device: str, cell: int, listen: str | None) -> None:
     listener = ControlListener(fleet := await fleet_in_force(path, trusting=True), cell)
-    gateway = Gateway(listener.settings, device, _phone_ports(fleet, listener.settings))
+    gateway = KernelShaper(listener.settings, device, _phone_ports(fleet, listener.settings))
 
     async def reload_at(hangup: asyncio.Event) -> None:
         while await hangup.wait():

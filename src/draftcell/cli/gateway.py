@@ -11,12 +11,12 @@ import msgspec
 import uvloop
 from cyclopts import Parameter
 
-from draftcell.cli.connection import Connection, Phones
+from draftcell.cli.connection import ConnectionOptions, Phones
 from draftcell.cli.options import ReplyTokens, within
 from draftcell.errors import UserError
-from draftcell.gateway.access import Access
+from draftcell.gateway.access import GatewayAccess
 from draftcell.gateway.app import Gateway
-from draftcell.gateway.pool import Pool
+from draftcell.gateway.pool import PhonePool
 from draftcell.gateway.riders import Riders
 from draftcell.models.load import for_many_users
 from draftcell.net.credentials import is_loopback
@@ -35,7 +35,7 @@ def _whole(kind: object, value: str) -> list[str]:
 
 def gateway(
     *,
-    connection: Connection | None = None,
+    connection: ConnectionOptions | None = None,
     host: str = "127.0.0.1",
     port: Annotated[int, within(0, 65_535)] = 8000,
     api_key: Annotated[list[str] | None, Parameter(env_var="DRAFTCELL_API_KEY", env_var_split=_whole)] = None,
@@ -101,11 +101,11 @@ def gateway(
     drain_s
         How long replies under way are given to finish after SIGTERM.
     """
-    options = connection or Connection()
+    options = connection or ConnectionOptions()
     source = Phones(options, station or [])
     api_key = list(filter(None, api_key or []))
     staff_phones = source.hire(staff_phones, staff_token_file)
-    access = Access(api_key, list(map(_origin, allow_origin or [])), riders)
+    access = GatewayAccess(api_key, list(map(_origin, allow_origin or [])), riders)
     tls = server_context(TlsSettings(cert=str(cert), key=str(key) if key else None)) if cert else None
     if not is_loopback(host):
         if not (api_key or riders):
@@ -125,7 +125,7 @@ def gateway(
     prepare()
 
     async def run() -> None:
-        pool = Pool(source.client, count, queue, options.patience_s)
+        pool = PhonePool(source.client, count, queue, options.patience_s)
         stop, drain = stop_signal(signal.SIGINT), stop_signal(signal.SIGTERM)
         app = Gateway(
             pool,
@@ -138,7 +138,7 @@ def gateway(
             one_rider=source.tokens is not None and len(source.tokens) == 1 and not riders,
             riders=partial(Riders, source.riders_client, options.patience_s) if riders else None,
             aliases=model_alias or (),
-            staff=Pool(partial(source.client, staff=True), staff_phones, queue, options.patience_s)
+            staff=PhonePool(partial(source.client, staff=True), staff_phones, queue, options.patience_s)
             if staff_phones
             else None,
         )

@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from draftcell.admin.client import AdminClient, AdminError, RefusedError
+from draftcell.admin.client import AdminClient, AdminError, AdminRefusedError
 from draftcell.admin.notices import call_board
 from draftcell.cli.options import LOCAL_FLEET, FleetPath, Seconds
 from draftcell.cli.screen import printable
@@ -95,14 +95,14 @@ def _tools(path: Path) -> list[dict[str, Any]]:
 
 
 async def _call(fleet: Fleet, cells: list[int], body: bytes | None, deadline: float) -> int:
-    refusals: dict[int, RefusedError] = {}
+    refusals: dict[int, AdminRefusedError] = {}
 
     async def call(cell: int) -> bool:
         while True:
             try:
                 found = msgspec.json.decode(await call_board(admin, fleet, cell, body), type=Notice)
                 break
-            except RefusedError as error:  # as by a pilot's model, which is no reason to keep it from the others
+            except AdminRefusedError as error:  # as by a pilot's model, which is no reason to keep it from the others
                 refusals[cell] = error
                 return False
             except AdminError as error:

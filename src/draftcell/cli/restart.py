@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 
 from draftcell.admin.causes import some
-from draftcell.admin.client import AbsentError, AdminClient, AdminError, RefusedError, answering
+from draftcell.admin.client import AbsentError, AdminClient, AdminError, AdminRefusedError, answering
 from draftcell.admin.groups import cells_of, groups, needed, unready
 from draftcell.admin.overview import overview
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds, Several, named_server
@@ -198,7 +198,7 @@ class Roll:
         except AbsentError:
             pass  # with nothing to drain it may be gone before it has answered
         except AdminError as error:
-            if isinstance(error, RefusedError):
+            if isinstance(error, AdminRefusedError):
                 del self._progress.going[name]
             return error
         return None

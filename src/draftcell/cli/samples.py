@@ -12,7 +12,7 @@ from msgspec import Struct
 from rich.console import Console
 from rich.progress import track
 
-from draftcell.cli.connection import Connection, Phones
+from draftcell.cli.connection import ConnectionOptions, Phones
 from draftcell.cli.options import ReplyTokens, Temperature, within
 from draftcell.client import Client, ClientError, OtherModelError, RefusedError, Request, RequestError, chat_blocks
 from draftcell.errors import UserError
@@ -23,7 +23,7 @@ from draftcell.protocol.limits import MAX_ADMITTED
 from draftcell.textfile import read_text
 
 
-class Answered(Struct):
+class AnsweredQuestion(Struct):
     reply: object
     question: str = ""
 
@@ -33,7 +33,7 @@ def samples(
     out: Path,
     /,
     *,
-    connection: Connection | None = None,
+    connection: ConnectionOptions | None = None,
     system_file: Path | None = None,
     max_tokens: ReplyTokens = 256,
     temperature: Temperature = 0.0,
@@ -66,8 +66,8 @@ def samples(
         raise UserError(f"{questions}: there is no question in it")
     opening = [ChatMessage("system", read_text(system_file).strip())] if system_file else []
     begun = out.exists() and out.stat().st_size > 0
-    done = {each.question for each in read_lines(out, Answered, '{"reply": "At 9:15."}')} if begun else set()
-    wanted, source = [line for line in lines if line not in done], Phones(connection or Connection())
+    done = {each.question for each in read_lines(out, AnsweredQuestion, '{"reply": "At 9:15."}')} if begun else set()
+    wanted, source = [line for line in lines if line not in done], Phones(connection or ConnectionOptions())
     refused: list[str] = []
 
     async def ride(number: int, waiting: Iterator[str], file: IO[bytes]) -> None:

@@ -14,7 +14,7 @@ from draftcell.admin.requests import ask_server, reading
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
-from draftcell.logbook.record import UNDER_WAY, Query, RequestRecord
+from draftcell.logbook.record import UNDER_WAY, RecordQuery, RequestRecord
 from draftcell.logbook.spans import SpanMaker, span_id
 from draftcell.settings import Fleet, ServerSettings
 
@@ -98,7 +98,7 @@ class SpanSender:
     async def _send_from(self, admin: AdminClient, fleet: Fleet, server: ServerSettings) -> None:
         so_far, asked_at = self._so_far.setdefault(server.name, SentSoFar()), time.monotonic()
         within_s = None if so_far.until is None else asked_at - so_far.until + OVERLAP_S
-        answer = await ask_server(admin, server, Query(within_s=within_s))
+        answer = await ask_server(admin, server, RecordQuery(within_s=within_s))
         if isinstance(answer, AdminError):
             raise answer
         # A slow call may have missed the start of its span of time, and a hub may have lacked a worker.

@@ -52,7 +52,7 @@ def upgrade(*, without: Several | None = None, fleet: FleetPath = LOCAL_FLEET, t
     print(f"{len(settings.servers) - len(dead)} servers run {__version__}, and every cell is served")
 
 
-class Witness:
+class ServedCells:
     """Owns the cells that were seen served by the old release. Those had every token, so no dead disk adds one."""
 
     def __init__(self) -> None:
@@ -91,7 +91,7 @@ def _hindrances(old: dict[str, ServerStatus], store_failure: str) -> Iterator[st
 
 async def _see_through(fleet: Fleet, dead: set[str], deadline: float) -> str:
     """Returns what is left to do."""
-    said, witness = "", Witness()
+    said, witness = "", ServedCells()
     async with AdminClient(fleet) as admin:
         while True:
             answers = await admin.statuses(fleet.servers)

@@ -10,7 +10,7 @@ from draftcell.admin.requests import gather
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds
 from draftcell.cli.tables import aligned
 from draftcell.editions.current import current_fleet
-from draftcell.logbook.record import Query
+from draftcell.logbook.record import RecordQuery
 from draftcell.logbook.stories import shown
 from draftcell.logbook.totals import Grouping, Totals, add_up
 
@@ -36,7 +36,7 @@ def usage(
         Print a line of JSON for each row, in place of the table.
     """
     settings = current_fleet(fleet)
-    gathered = asyncio.run(gather(settings, [Query(within_s=last_s)]))
+    gathered = asyncio.run(gather(settings, [RecordQuery(within_s=last_s)]))
     totals = add_up(gathered.records, by)
     if json:
         for key, each in totals.items():

@@ -11,7 +11,7 @@ from draftcell.admin.requests import gather
 from draftcell.cli.options import LOCAL_FLEET, FleetPath, within
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
-from draftcell.logbook.record import Query
+from draftcell.logbook.record import RecordQuery
 from draftcell.logbook.stories import shown, stories, tell
 from draftcell.protocol.phone import SESSION_ID_BYTES
 
@@ -38,9 +38,9 @@ def why(
     """
     if not rider_or_id or rider_or_id != rider_or_id.encode(errors="replace").decode():
         raise UserError("RIDER_OR_ID: give the name that is in the rider's tokens, or a request's id")
-    settings, queries = current_fleet(fleet), [Query(rider=rider_or_id)]
+    settings, queries = current_fleet(fleet), [RecordQuery(rider=rider_or_id)]
     if ID.fullmatch(rider_or_id):  # a name may look like an id
-        queries.append(Query(id=rider_or_id))
+        queries.append(RecordQuery(id=rider_or_id))
     gathered = asyncio.run(gather(settings, queries))
     found, notes = stories(gathered.records), gathered.absences()
     stations = {cell.id: cell.station_name for cell in settings.cells}

@@ -27,7 +27,7 @@ Result = TypeVar("Result")
 log = logging.getLogger(__name__)
 
 
-class Pace:
+class DraftingPace:
     """The drafter's recent time for a token, and its rests. It outlives sessions."""
 
     def __init__(self) -> None:
@@ -45,7 +45,9 @@ class Pace:
 class Drafting(ABC):
     """One session's draft, as the session drives it. Owns the stamp of the order that is being obeyed."""
 
-    def __init__(self, clock: Clock, pace: Pace, links: Links, request: Request, grew: Callable[[], object]) -> None:
+    def __init__(
+        self, clock: Clock, pace: DraftingPace, links: Links, request: Request, grew: Callable[[], object]
+    ) -> None:
         self.links = links
         self.least_ahead = 0  # drafted whatever the order, for an app that shows drafts
         self.accepted = 0  # final tokens that had been sent as drafts
@@ -186,7 +188,13 @@ class Chain(Drafting):
     """Owns a plain drafter's tokens. All marks are positions in the reply, so they hold still while acks arrive."""
 
     def __init__(
-        self, clock: Clock, drafter: Drafter, pace: Pace, links: Links, request: Request, grew: Callable[[], object]
+        self,
+        clock: Clock,
+        drafter: Drafter,
+        pace: DraftingPace,
+        links: Links,
+        request: Request,
+        grew: Callable[[], object],
     ) -> None:
         super().__init__(clock, pace, links, request, grew)
         self._tokens: list[int] = []

@@ -70,7 +70,7 @@ CALL, LOST, ECHO = encode(Alive()), encode(Alive(lost=True)), encode(Enquire(0))
 NO_PREFIXES = Prefixes(0, {})
 
 
-class Owner(Protocol):
+class LinksOwner(Protocol):
     told: Callable[[Kept], object]
 
     def switched(self) -> None:
@@ -129,7 +129,7 @@ class Links:
     """Owns which link is the primary's, and when each other server may next be dialled."""
 
     def __init__(
-        self, clock: Clock, network: Network, servers: Sequence[str], seed: str, owner: Owner, wired: bool = False
+        self, clock: Clock, network: Network, servers: Sequence[str], seed: str, owner: LinksOwner, wired: bool = False
     ) -> None:
         self._wired = wired  # so it has no radio that could drop out, and need not look out for that
         self.primary: ServerLink | None = None

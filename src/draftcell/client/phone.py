@@ -6,12 +6,12 @@ from functools import partial
 from urllib.parse import urlsplit
 
 from draftcell.client.credential import Renewable, check_credential
-from draftcell.client.drafting import LARGEST_COUNT, Chain, NoDrafting, Pace
+from draftcell.client.drafting import LARGEST_COUNT, Chain, DraftingPace, NoDrafting
 from draftcell.client.errors import DeniedError
 from draftcell.client.links import REDIAL_S, Links, ServerLink
 from draftcell.client.places import Place, Places, Storage
 from draftcell.client.quoting import Quoter
-from draftcell.client.session import Listener, Session, checked_request
+from draftcell.client.session import Listener, PhoneSession, checked_request
 from draftcell.client.tree import Tree
 from draftcell.client.vouching import Voucher
 from draftcell.models.base import Drafter, RankedDrafter
@@ -101,18 +101,18 @@ class Phone:
         self._credential = credential
         self._tokenizer = drafter.tokenizer
         self._drafting = (
-            partial(Tree, clock, drafter, Pace())
+            partial(Tree, clock, drafter, DraftingPace())
             if isinstance(drafter, RankedDrafter)
-            else partial(Chain, clock, drafter, Pace())
+            else partial(Chain, clock, drafter, DraftingPace())
         )
-        self._no_drafting = partial(NoDrafting, clock, Pace())
+        self._no_drafting = partial(NoDrafting, clock, DraftingPace())
         self._ticket = 0
-        self._latest: Session | None = None
+        self._latest: PhoneSession | None = None
         self._places = Places(clock, storage)
         self.links = self._link_to(servers, cell)
 
     @property
-    def session(self) -> Session | None:
+    def session(self) -> PhoneSession | None:
         """The unfinished session, if there is one."""
         return None if self._latest is None or self._latest.over else self._latest
 
@@ -140,27 +140,29 @@ class Phone:
                 else:
                     drafter.begin(BLANK, (), lambda token: None)
 
-    def ask(self, request: Request, listener: Listener, new: bool = False, wording: Wording | None = None) -> Session:
+    def ask(
+        self, request: Request, listener: Listener, new: bool = False, wording: Wording | None = None
+    ) -> PhoneSession:
         self._check_free()
         place = self._places.of(request := checked_request(request), new)
         asking = self.quoter, self.cell, self._next_ticket, self._voucher(new and not place.shown), self._places, place
         fits = self._drafter.tokenizer == self._tokenizer
         drafting = self._drafting if fits and not isinstance(self._drafter, NoDrafter) else self._no_drafting
-        return self._begin(Session(self._clock, self.links, drafting, *asking, request, listener, wording))
+        return self._begin(PhoneSession(self._clock, self.links, drafting, *asking, request, listener, wording))
 
-    def resume(self, session: bytes, cell: int, listener: Listener) -> Session:
+    def resume(self, session: bytes, cell: int, listener: Listener) -> PhoneSession:
         """Read a session that the cell of that number admitted, from its start. With no prompt, nothing is drafted."""
         self._check_free()
         place = Place(session=session, cell=cell, served_on=self._clock.date())
         asking = self.quoter, self.cell, self._next_ticket, self._voucher(False), self._places, place
-        resumed = Session(self._clock, self.links, self._no_drafting, *asking, UNKNOWN, listener, known_id=session)
+        resumed = PhoneSession(self._clock, self.links, self._no_drafting, *asking, UNKNOWN, listener, known_id=session)
         return self._begin(resumed)
 
     def _check_free(self) -> None:
         if self.session is not None:
             raise RuntimeError("a phone has one session at a time: finish or cancel the last one first")
 
-    def _begin(self, session: Session) -> Session:
+    def _begin(self, session: PhoneSession) -> PhoneSession:
         self.denial = None
         self._latest = session
         try:
@@ -326,7 +328,7 @@ class Phone:
         if self.links.astray and not (self._begun and self.links.epoch):
             self.astray()
 
-    def _leave_after(self, session: Session) -> None:
+    def _leave_after(self, session: PhoneSession) -> None:
         """The primary cannot know that the last ack arrived, so it holds the seat until it is told."""
         if session is self._latest:
             self.links.send(LEAVE)

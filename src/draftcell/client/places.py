@@ -46,7 +46,7 @@ class Place:
     terms: Terms = field(default_factory=dict)
 
 
-class Stored(msgspec.Struct):
+class StoredPlace(msgspec.Struct):
     """The fields of a place that outlast the app."""
 
     session: SessionId
@@ -99,7 +99,7 @@ class Places:
         if place.session is None or not place.length:
             self._change({place.key: None})
         else:
-            self._change({place.key: Stored(*(getattr(place, name) for name in Stored.__struct_fields__))})
+            self._change({place.key: StoredPlace(*(getattr(place, name) for name in StoredPlace.__struct_fields__))})
 
     def forget(self, erasures: tuple[bytes, ...]) -> None:
         """Drop the places of replies that began before any of these erasures of the rider."""
@@ -111,7 +111,7 @@ class Places:
                 del self._places[key]
         self._change({})
 
-    def _change(self, news: dict[str, Stored | None]) -> None:
+    def _change(self, news: dict[str, StoredPlace | None]) -> None:
         """Another process of the same rider may have stored places too, so these are added to what the disk has."""
         if self._storage is None or self._rider is None:
             return
@@ -125,10 +125,10 @@ class Places:
         self._storage.update(self._rider, change)
 
 
-def _living(data: bytes, today: float, erasures: frozenset[bytes]) -> dict[str, Stored]:
+def _living(data: bytes, today: float, erasures: frozenset[bytes]) -> dict[str, StoredPlace]:
     """The stored places whose replies may still exist. A damaged file counts as empty."""
     try:
-        places = msgspec.json.decode(data, type=dict[str, Stored])
+        places = msgspec.json.decode(data, type=dict[str, StoredPlace])
     except (msgspec.DecodeError, UnicodeError):
         return {}
     young = {key: each for key, each in places.items() if today < each.served_on + LONGEST_RETENTION_S}

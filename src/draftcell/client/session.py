@@ -89,7 +89,7 @@ def checked_request(request: Request) -> Request:
     raise RequestError("bad_request", reason)
 
 
-class Session:
+class PhoneSession:
     def __init__(
         self,
         clock: Clock,

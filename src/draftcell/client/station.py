@@ -19,7 +19,7 @@ from draftcell.client.phone import is_server
 from draftcell.client.tls import system_tls
 from draftcell.errors import UserError
 from draftcell.models.load import PLUGIN, STAND_IN, TEXT_FOLDER, load_text, text_of_files
-from draftcell.models.ngrams.table import Table
+from draftcell.models.ngrams.table import NgramTable
 from draftcell.models.text import Text
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.ports import Network
@@ -67,10 +67,10 @@ class Station:
             raise DeniedError(f"the tokenizer that {self._url} publishes is not the one that its model uses")
         return text
 
-    async def ngrams(self) -> Table | None:
+    async def ngrams(self) -> NgramTable | None:
         """The operator's table for drafting. Drafts only make a reply faster, so a bad one is logged and left out."""
         try:
-            table = Table(await self.file(NGRAMS), NGRAMS) if NGRAMS in self.files else None
+            table = NgramTable(await self.file(NGRAMS), NGRAMS) if NGRAMS in self.files else None
             if table is not None and table.tokenizer != self._tokenizer:
                 raise UserError("they were built with another model's tokenizer")
         except (UserError, UnavailableError) as error:

@@ -6,7 +6,7 @@ from operator import itemgetter
 
 from msgspec.structs import astuple
 
-from draftcell.client.drafting import NEVER, Drafting, Pace
+from draftcell.client.drafting import NEVER, Drafting, DraftingPace
 from draftcell.client.links import Links
 from draftcell.models.base import Guesses, RankedDrafter
 from draftcell.models.guesses import checked_guesses
@@ -31,7 +31,7 @@ class Tree(Drafting):
         self,
         clock: Clock,
         drafter: RankedDrafter,
-        pace: Pace,
+        pace: DraftingPace,
         links: Links,
         request: Request,
         grew: Callable[[], object],

@@ -34,7 +34,7 @@ MOST_REQUEST_BYTES = 150_000  # the socket holds this much, so sending never wai
 ANSWER_BYTES = 256
 
 
-class Write(NamedTuple):
+class QueuedWrite(NamedTuple):
     entries: list[bytes]
     compaction: Compaction | None
     size_bytes: int
@@ -62,8 +62,8 @@ class CellQueue:
         self._mend_top = mend_top
         self._damaged = damaged
         self._loop = asyncio.get_running_loop()
-        self._waiting: deque[Write] = deque()
-        self._synced: list[Write] = []  # and not yet reported
+        self._waiting: deque[QueuedWrite] = deque()
+        self._synced: list[QueuedWrite] = []  # and not yet reported
         self._queued_bytes = 0
         self._began: float | None = None  # the group that is under way
         self._with_writer = 0, b""  # how many writes, and their frames
@@ -81,7 +81,7 @@ class CellQueue:
         self._queued_bytes += size_bytes
         if self._queued_bytes > MOST_QUEUED_BYTES:
             raise BrokenPromiseError(f"{self.files.path}: over {MOST_QUEUED_BYTES >> 20} MiB are waiting for the disk")
-        self._waiting.append(Write(entries, compaction, size_bytes, done))
+        self._waiting.append(QueuedWrite(entries, compaction, size_bytes, done))
         self._write_next()
 
     def look(self) -> threading.Event:

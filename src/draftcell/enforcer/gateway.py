@@ -27,7 +27,7 @@ PORT_HIDDEN = ("u8 8 8 at 0", "u8 2 2 at 0", *(f"u16 {1 << bit:#x} {1 << bit:#x}
 log = logging.getLogger(__name__)
 
 
-class Gateway:
+class KernelShaper:
     """Owns one cell's rules in the kernel. Changes that come while `tc` is running are applied together afterwards."""
 
     def __init__(self, cell: CellSettings, device: str, ports: Iterable[int]) -> None:

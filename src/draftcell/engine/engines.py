@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from draftcell.engine.lending.helpers import NO_STOCK, Helper, Helpers
 from draftcell.engine.lending.placement import Placement
-from draftcell.protocol.engines import NOBODY, Engine, readable
+from draftcell.protocol.engines import NOBODY, EngineProfile, readable
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S
 from draftcell.protocol.phone import OTHER_MODEL, OtherModel
 from draftcell.protocol.wording import Wording
@@ -29,7 +29,7 @@ AWAY_S = 30  # of service, for which an unfinished reply with no seat counts as 
 class Reach(NamedTuple):
     """Where a cell stands among the fleet's engines."""
 
-    own: Engine
+    own: EngineProfile
     leaving: bool  # this server
     pilot: bool  # the cell should give the pilot's model
     mixed: bool  # a standby has another engine
@@ -38,7 +38,7 @@ class Reach(NamedTuple):
     url_of: Callable[[str], str | None]  # a server's for phones; this server's name may be left empty
 
 
-def ranked(verifiers: list[tuple[Engine, bool]], own: int, pilot: bool) -> list[Engine]:
+def ranked(verifiers: list[tuple[EngineProfile, bool]], own: int, pilot: bool) -> list[EngineProfile]:
     """From each working verifier's engine and whether it is staying: the engines to give, best first.
 
     Those after the first are for phones with another tokenizer. They are backed, or no drain would ever end.
@@ -46,7 +46,7 @@ def ranked(verifiers: list[tuple[Engine, bool]], own: int, pilot: bool) -> list[
     """
     staying = Counter(engine.identity for engine, stays in verifiers if stays)
 
-    def merit(engine: Engine) -> tuple[int, ...]:
+    def merit(engine: EngineProfile) -> tuple[int, ...]:
         count = staying[engine.identity]
         lasting = count >= BACKED, count >= BACKED or not engine.outdated
         return count > 0, pilot or not engine.pilot, *lasting, engine.pilot, engine.identity == own, count
@@ -59,7 +59,7 @@ class Engines:
     """Owns one epoch's choice of engine. A cell whose servers all have one engine asks nobody."""
 
     def __init__(self, table: Table, placement: Placement, helpers: Helpers, reach: Callable[[], Reach]) -> None:
-        self.given: list[Engine] = []
+        self.given: list[EngineProfile] = []
         self.known = False  # the other verifiers have had the time to answer
         self.usual = True  # nothing shows that there is another engine than this server's
         self._named = defaultdict[int, dict[str, None]](dict)  # by engine: servers that are said to have it
@@ -74,17 +74,17 @@ class Engines:
         self._missed: dict[int, tuple[float, float]] = {}  # engines with no verifier: when first and last asked for
         self._review_at = 0.0
 
-    def choose(self, tokenizer: int) -> Engine | None:
+    def choose(self, tokenizer: int) -> EngineProfile | None:
         return next((engine for engine in self.given if readable(engine.identity, tokenizer)), None)
 
-    def replacing(self, wording: Wording | None, tokenizer: int) -> Engine | None:
+    def replacing(self, wording: Wording | None, tokenizer: int) -> EngineProfile | None:
         """What the cell gives in place of the engine that a wording names."""
         if wording is None or not wording.engine or not self.given:
             return None
         engine = self.choose(tokenizer) or self.given[0]
         return None if engine.wording.fits(wording) else engine
 
-    def describe(self, engine: Engine, ticket: int) -> OtherModel:
+    def describe(self, engine: EngineProfile, ticket: int) -> OtherModel:
         """For a phone whose request was written for another."""
         names = [""] * (self._reach().own.wording == engine.wording)
         names += [each.name for each in self.verifiers(engine.identity) if each.stock.engine.wording == engine.wording]
@@ -111,7 +111,7 @@ class Engines:
         mixed = not self.usual or self._reach().own.outdated
         return mixed and own in {*self._unfinished, *(self._seated or ()), *self._placement.needed_engines()}
 
-    def full(self, engine: Engine) -> bool:
+    def full(self, engine: EngineProfile) -> bool:
         """It is another than this server's, and none of its verifiers has turns for one more session."""
         foreign = engine.identity != self._placement.prefill.engine
         return foreign and not any(helper.takes_more for helper in self.verifiers(engine.identity))

@@ -15,7 +15,7 @@ BEARER = "Bearer "
 
 
 @dataclass(frozen=True)
-class Access:
+class GatewayAccess:
     """Callers must present a key, if there are any. A web page must also be of a listed origin.
 
     If it takes `riders`, a caller with no key may present her phone token, which only the cell can check.

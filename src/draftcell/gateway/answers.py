@@ -22,7 +22,7 @@ PADDED_TO_BYTES = 64
 Json = dict[str, object]
 
 
-class Reading:
+class ReplyReading:
     """One reply, as its thinking, its text and its calls."""
 
     def __init__(self, reply: Reply, chat: WrittenChat, repeatable: bool = False) -> None:
@@ -67,8 +67,8 @@ class Reading:
 class Source:
     """An admitted request, with what is needed to answer it."""
 
-    first: Reading
-    later: AsyncIterator[Reading]  # its other choices, each asked for once the last has been read
+    first: ReplyReading
+    later: AsyncIterator[ReplyReading]  # its other choices, each asked for once the last has been read
     body: Body
     model: str
     prompt_tokens: int
@@ -97,7 +97,7 @@ class Answer(ABC):
     def keep(self) -> None:  # noqa: B027
         """It has ended or broken off. An API whose ids can be named later stores what the caller was given."""
 
-    async def _pieces(self, reading: Reading) -> AsyncIterator[Delta]:
+    async def _pieces(self, reading: ReplyReading) -> AsyncIterator[Delta]:
         async for piece in reading.pieces():
             if not self._began:
                 self._began = True

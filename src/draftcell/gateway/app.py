@@ -31,23 +31,32 @@ from draftcell.client import (
 from draftcell.client.phone import TOKEN_DENIED
 from draftcell.errors import UserError
 from draftcell.gateway import idempotency
-from draftcell.gateway.access import Access, is_preflight
-from draftcell.gateway.answers import Answer, Reading, Source
-from draftcell.gateway.bodies import MAX_BODY_BYTES, Body, ChatBody, Choice, CompletionBody, Limits, Move, Shared
+from draftcell.gateway.access import GatewayAccess, is_preflight
+from draftcell.gateway.answers import Answer, ReplyReading, Source
+from draftcell.gateway.bodies import (
+    MAX_BODY_BYTES,
+    Body,
+    ChatBody,
+    CompletionBody,
+    MoveBody,
+    ReplyLimits,
+    Shared,
+    WantedReply,
+)
 from draftcell.gateway.completions import Completion
 from draftcell.gateway.errors import REQUEST_ID, ApiError, bad_field, bad_key, from_client, from_objection
 from draftcell.gateway.events import stream
 from draftcell.gateway.fields import ANY_MODEL
 from draftcell.gateway.listener import listen
-from draftcell.gateway.metrics import OK, Call, Metrics
-from draftcell.gateway.pool import PROBE_S, SEAT_WITHIN_S, Pool
+from draftcell.gateway.metrics import OK, MeteredRequest, Metrics
+from draftcell.gateway.pool import PROBE_S, SEAT_WITHIN_S, PhonePool
 from draftcell.gateway.responses.answer import Response, echo_of
 from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
 from draftcell.gateway.responses.bookmark import Bookmark
 from draftcell.gateway.responses.continuing import Continuation
-from draftcell.gateway.responses.memory import Conversation, Memory, SealedError
-from draftcell.gateway.riders import Rider, Riders
-from draftcell.gateway.stations import NO_MODEL, Model, Stations
+from draftcell.gateway.responses.memory import Conversation, ResponseMemory, SealedError
+from draftcell.gateway.riders import GatewayRider, Riders
+from draftcell.gateway.stations import NO_MODEL, CellModel, Stations
 from draftcell.models.names import VLLM
 from draftcell.models.notices import Notice
 from draftcell.models.text import Text
@@ -75,19 +84,19 @@ ROUTES: dict[str, Kind] = {
     "/v1/completions": CompletionBody,
     RESPONSES: ResponseBody,
 }
-CALL = web.RequestKey("call", Call)  # of a request that takes a phone
-RIDER = web.RequestKey("rider", Rider)  # of a request that came with her own token
+CALL = web.RequestKey("call", MeteredRequest)  # of a request that takes a phone
+RIDER = web.RequestKey("rider", GatewayRider)  # of a request that came with her own token
 
 
 class Asked(NamedTuple):
     body: Body
-    choices: list[Choice]
+    choices: list[WantedReply]
     prompt_tokens: int
     shape: Callable[[Source], Answer]
     names: dict[str, str]  # what the caller's API calls the fields of `body`
     conversation: Conversation
-    model: Model  # that it is written for
-    expected: Model  # of the cell, at that time
+    model: CellModel  # that it is written for
+    expected: CellModel  # of the cell, at that time
     rules: Rules  # likewise
 
 
@@ -100,18 +109,18 @@ class Gateway:
 
     def __init__(
         self,
-        pool: Pool,
+        pool: PhonePool,
         text: Text,
         model: str,
         max_tokens: int | None,
-        access: Access,
+        access: GatewayAccess,
         *,
         stations: Stations | None = None,
         context_tokens: int | None = None,
         aliases: Collection[str] = (),
-        staff: Pool | None = None,
+        staff: PhonePool | None = None,
         one_rider: bool = False,
-        riders: Callable[[Memory], Riders] | None = None,
+        riders: Callable[[ResponseMemory], Riders] | None = None,
     ) -> None:
         """The phones of `staff` take the requests for the priority tier. Those of `one_rider` have her own token.
 
@@ -120,14 +129,14 @@ class Gateway:
         self._one_rider = one_rider
         self._pool = pool
         self._tiers = {"default": pool} | ({"priority": staff} if staff else {})
-        self._first_model = Model(model, text, context_tokens)
+        self._first_model = CellModel(model, text, context_tokens)
         self._created = int(time.time())
         self._aliases = {*ANY_MODEL, *aliases}
         self._max_tokens = max_tokens
         self._access = access
         self._stations = stations
         self._readers = ThreadPoolExecutor(1, "short bodies"), ThreadPoolExecutor(1, "long bodies")
-        self._memory = Memory()
+        self._memory = ResponseMemory()
         self._riders = riders(self._memory) if riders else None
         self._metrics = Metrics(pool, ROUTES)
         self._rules = Rules()  # as a phone last heard them
@@ -136,7 +145,7 @@ class Gateway:
         self._under_way: set[asyncio.Future[None]] = set()
 
     @property
-    def _model(self) -> Model:
+    def _model(self) -> CellModel:
         return self._stations.model if self._stations else self._first_model
 
     @contextlib.asynccontextmanager
@@ -199,7 +208,7 @@ class Gateway:
         async with self._riders.signed_in(token) as request[RIDER]:
             return await handler(request)
 
-    def _pools(self) -> list[Pool]:
+    def _pools(self) -> list[PhonePool]:
         return [*self._tiers.values(), *(self._riders.pools() if self._riders else ())]
 
     def _check_open(self) -> None:
@@ -238,7 +247,7 @@ class Gateway:
             return await self._counted(http, RESPONSES, partial(self._continue, http, rider))
         return web.json_response(body=await self._conversation(http).retrieve(http.match_info["id"]))
 
-    async def _continue(self, http: web.Request, rider: Rider, call: Call) -> web.StreamResponse:
+    async def _continue(self, http: web.Request, rider: GatewayRider, call: MeteredRequest) -> web.StreamResponse:
         continuation = Continuation.asked_by(http)
         if (model := continuation.model_among(self._known_models())) is None:
             await self._look_at_model()
@@ -257,7 +266,7 @@ class Gateway:
         with rider.reading(continuation.bookmark.session, http):
             return await rider.pool.run("", go_on)
 
-    def _known_models(self) -> list[Model]:
+    def _known_models(self) -> list[CellModel]:
         return [self._model, *(self._stations.known.values() if self._stations else ())]
 
     async def _delete(self, http: web.Request) -> web.Response:
@@ -273,7 +282,7 @@ class Gateway:
         self._named(http.match_info["name"], [self._model])
         return web.json_response(self._listing())
 
-    def _fit(self, client: Client, model: Model) -> None:
+    def _fit(self, client: Client, model: CellModel) -> None:
         """A phone that names no tokenizer is told of the cell's first choice, so a pilot that returns is found."""
         client.use_text(model.text if model.text.tokenizer == self._first_model.text.tokenizer else None)
 
@@ -305,7 +314,7 @@ class Gateway:
         listing = {"id": self._model.name, "object": "model", "created": self._created, "owned_by": "draftcell"}
         return listing | ({"exact": False} if self._model.wording.inexact else {})
 
-    def _named(self, name: str, models: list[Model]) -> Model:
+    def _named(self, name: str, models: list[CellModel]) -> CellModel:
         name = name.removeprefix(VLLM)
         for model in models:
             unpinned = model.name.partition("@")[0].rstrip("/")
@@ -319,7 +328,7 @@ class Gateway:
 
     async def _move(self, stations: Stations, http: web.Request) -> web.Response:
         try:
-            asked = msgspec.json.decode(await http.read(), type=Move).cell
+            asked = msgspec.json.decode(await http.read(), type=MoveBody).cell
         except (msgspec.DecodeError, UnicodeError) as error:
             raise bad_field("cell", f'send {{"cell": NUMBER or NAME}}: {error}') from None
         cell = stations.names.get(asked) if isinstance(asked, str) else asked
@@ -335,17 +344,17 @@ class Gateway:
         return await self._station(stations, http)
 
     async def _complete(self, kind: Kind, http: web.Request) -> web.StreamResponse:
-        async def answer(call: Call) -> web.StreamResponse:
+        async def answer(call: MeteredRequest) -> web.StreamResponse:
             under_its_rules = partial(self._under_the_cells_rules, http, kind, await http.read(), call)
             return await self._for_the_cells_model(under_its_rules)
 
         return await self._counted(http, http.path, answer)
 
     async def _counted(
-        self, http: web.Request, route: str, answer: Callable[[Call], Awaitable[web.StreamResponse]]
+        self, http: web.Request, route: str, answer: Callable[[MeteredRequest], Awaitable[web.StreamResponse]]
     ) -> web.StreamResponse:
         """A request that takes a phone is in the metrics, and a drain waits for it."""
-        answered, call = asyncio.get_running_loop().create_future(), Call(self._metrics, route)
+        answered, call = asyncio.get_running_loop().create_future(), MeteredRequest(self._metrics, route)
         self._under_way.add(answered)
         http[CALL] = call
         try:
@@ -366,7 +375,7 @@ class Gateway:
             answered.set_result(None)
 
     async def _for_the_cells_model(
-        self, answer: Callable[[list[Model]], Awaitable[web.StreamResponse]]
+        self, answer: Callable[[list[CellModel]], Awaitable[web.StreamResponse]]
     ) -> web.StreamResponse:
         """Only the cell knows which model it gives now. So a caller may also name one that it gave before."""
         if (stations := self._stations) is None:
@@ -387,7 +396,7 @@ class Gateway:
         raise UnavailableError("the cell's model keeps changing")
 
     async def _under_the_cells_rules(
-        self, http: web.Request, kind: Kind, data: bytes, call: Call, models: list[Model]
+        self, http: web.Request, kind: Kind, data: bytes, call: MeteredRequest, models: list[CellModel]
     ) -> web.StreamResponse:
         """An app need not know the operator's system prompt, or its cap on replies, since the gateway obeys them."""
         for _ in range(WRITINGS):
@@ -400,7 +409,7 @@ class Gateway:
         return self._rules
 
     async def _answer(
-        self, http: web.Request, kind: Kind, data: bytes, call: Call, models: list[Model]
+        self, http: web.Request, kind: Kind, data: bytes, call: MeteredRequest, models: list[CellModel]
     ) -> web.StreamResponse:
         loop, reader = asyncio.get_running_loop(), self._readers[len(data) > SHORT_BODY_BYTES]
         read = partial(self._read, http, kind, data, models)
@@ -416,7 +425,7 @@ class Gateway:
             return await rider.pool.run("", ask)
 
     def _read(
-        self, http: web.Request, kind: Kind, data: bytes, models: list[Model], shared: Shared | None
+        self, http: web.Request, kind: Kind, data: bytes, models: list[CellModel], shared: Shared | None
     ) -> Asked | Callable[[], Awaitable[Shared | None]]:
         """It can take seconds, so it must not run on the loop. If it needs the cell, it says what to await first."""
         shape: Callable[[Source], Answer] = Completion
@@ -460,26 +469,26 @@ class Gateway:
             choices = idempotency.keyed(choices, key)
         return Asked(body, choices, sum(counts), shape, names, conversation, model, models[0], rules)
 
-    def _limits(self, kind: Kind, model: Model) -> Limits:
+    def _limits(self, kind: Kind, model: CellModel) -> ReplyLimits:
         if self._max_tokens is not None:
-            return Limits(self._max_tokens, self._max_tokens)
+            return ReplyLimits(self._max_tokens, self._max_tokens)
         # The Agents SDK sets no limit, and raises if a response reaches one.
         roomy = kind is ResponseBody or (kind is ChatBody and model.context_tokens is not None)
-        return Limits(TEXT_TOKENS if roomy else SHORT_TOKENS, MAX_REPLY_TOKENS)
+        return ReplyLimits(TEXT_TOKENS if roomy else SHORT_TOKENS, MAX_REPLY_TOKENS)
 
-    async def _ask(self, http: web.Request, asked: Asked, call: Call, client: Client) -> web.StreamResponse:
+    async def _ask(self, http: web.Request, asked: Asked, call: MeteredRequest, client: Client) -> web.StreamResponse:
         body, (first, *others), prompt_tokens, shape, _, conversation, model, expected, rules = asked
         if self._hear_rules(client) != rules:
             raise OtherRulesError
         if body.notice:
             await client.notice(text=True)  # so that this phone need not upload it
 
-        async def later() -> AsyncIterator[Reading]:
+        async def later() -> AsyncIterator[ReplyReading]:
             """A phone has one seat, so the choices run in turn. Part of the answer is made, so they wait for room."""
             for choice in others:
                 request = _unless_erased_since(reply, choice.request)
                 call.replies.append(await self._admitted(asked, request, client, math.inf))
-                yield Reading(call.replies[-1], choice.chat, repeatable=RIDER in http)
+                yield ReplyReading(call.replies[-1], choice.chat, repeatable=RIDER in http)
 
         # The status is held back until here, so that a refusal is one that the caller's library retries.
         try:
@@ -496,7 +505,7 @@ class Gateway:
             if expected != self._model and not model.wording.template:  # or else the cell has checked
                 raise UnavailableError("the gateway has moved to a station with another model; ask again")
             await conversation.admitted(client, reply)
-            reading = Reading(reply, first.chat, repeatable=RIDER in http)
+            reading = ReplyReading(reply, first.chat, repeatable=RIDER in http)
             source = Source(reading, later(), body, model.name, prompt_tokens, call.began)
             if RIDER not in http:
                 return await _send(http, shape(source), call, body.stream)
@@ -550,7 +559,7 @@ def _user(body: Body, conversation: Conversation) -> bytes | None:
     return min(conversation.marks, default=None)
 
 
-async def _send(http: web.Request, answer: Answer, call: Call, streamed: bool) -> web.StreamResponse:
+async def _send(http: web.Request, answer: Answer, call: MeteredRequest, streamed: bool) -> web.StreamResponse:
     def failure(cause: ClientError) -> bytes:
         call.outcome = (error := _api_error(http, cause)).code
         return answer.failure(error)

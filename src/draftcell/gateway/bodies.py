@@ -16,7 +16,7 @@ from draftcell.gateway.messages import (
     AllowedTools,
     Function,
     FunctionTool,
-    Message,
+    MessageBody,
     NamedTool,
     ResponseFormat,
     Strict,
@@ -60,7 +60,7 @@ class Shared(Struct):
     notice: Notice = Notice()
 
 
-class Move(Strict):
+class MoveBody(Strict):
     cell: int | str  # or its station's name
 
 
@@ -94,17 +94,17 @@ class TemplateSwitches(Strict):
     thinking: bool | None = None
 
 
-class Limits(NamedTuple):
+class ReplyLimits(NamedTuple):
     """Of a reply's tokens, for a request that sets none."""
 
     text: int
     whole: int  # for JSON, a required call or thinking, which are of no use once they are cut
 
-    def within(self, cap: int | None) -> "Limits":
-        return self if cap is None else Limits(min(self.text, cap), min(self.whole, cap))
+    def within(self, cap: int | None) -> "ReplyLimits":
+        return self if cap is None else ReplyLimits(min(self.text, cap), min(self.whole, cap))
 
 
-class Choice(NamedTuple):
+class WantedReply(NamedTuple):
     """One reply that a caller asks for."""
 
     request: Request
@@ -176,7 +176,7 @@ class Body(Common, kw_only=True):
     n: int = 1
     response_format: ResponseFormat = field(default_factory=ResponseFormat)
 
-    def choices(self, text: Text, limits: Limits) -> list[Choice]:
+    def choices(self, text: Text, limits: ReplyLimits) -> list[WantedReply]:
         """One for each of its prompts. Each is to be asked `n` times."""
         try:
             choices = self._choices(text, limits)
@@ -198,7 +198,7 @@ class Body(Common, kw_only=True):
     def draws_seed(self) -> bool:
         return self.seed in (None, ANY_SEED)
 
-    def _choices(self, text: Text, limits: Limits) -> list[Choice]:
+    def _choices(self, text: Text, limits: ReplyLimits) -> list[WantedReply]:
         raise NotImplementedError
 
     def _opening(self, shared: Shared, compulsory: str) -> str:
@@ -212,7 +212,7 @@ class Body(Common, kw_only=True):
     def _stops(self) -> tuple[str, ...]:
         return tuple(filter(None, [self.stop] if isinstance(self.stop, str) else self.stop))
 
-    def _request(self, chat: WrittenChat, limits: Limits) -> Request:
+    def _request(self, chat: WrittenChat, limits: ReplyLimits) -> Request:
         seed = secrets.randbits(63) if self.draws_seed() else (self.seed or 0) % 2**64
         max_tokens = limits.text if chat.free and chat.thinking == Thinking.NONE else limits.whole
         if self.max_tokens is not None:
@@ -238,7 +238,7 @@ class Body(Common, kw_only=True):
 
 
 class ChatBody(Body, kw_only=True):
-    messages: Annotated[list[Message], Meta(min_length=1)]
+    messages: Annotated[list[MessageBody], Meta(min_length=1)]
     max_completion_tokens: int | None = None
     given_tools: tuple[FunctionTool, ...] | None = field(default=None, name="tools")
     tool_choice: ToolChoice | NamedTool | AllowedTools = "auto"
@@ -254,7 +254,7 @@ class ChatBody(Body, kw_only=True):
             own = self.messages.pop(0).plain().content if self.messages[0].plain().role == "system" else ""
             if compulsory:  # the app may have given it itself
                 own = own.strip().removeprefix(compulsory.strip()).lstrip()
-            self.messages.insert(0, Message("system", GAP.join(filter(None, (opening, own)))))
+            self.messages.insert(0, MessageBody("system", GAP.join(filter(None, (opening, own)))))
         if self.notice and self.given_tools is None:
             functions = (Function(*astuple(tool)) for tool in shared.notice.tools)
             self.given_tools = tuple(FunctionTool("function", each) for each in functions)
@@ -262,7 +262,7 @@ class ChatBody(Body, kw_only=True):
     def grammar_field(self) -> str:
         return "tools" if self.tools and self.tool_choice != "none" else super().grammar_field()
 
-    def _choices(self, text: Text, limits: Limits) -> list[Choice]:
+    def _choices(self, text: Text, limits: ReplyLimits) -> list[WantedReply]:
         if self.max_completion_tokens is not None:
             self.max_tokens = self.max_completion_tokens
         mode, allowed = self._calling()
@@ -281,7 +281,7 @@ class ChatBody(Body, kw_only=True):
             )
         except NoThinkingError as error:
             raise bad_field(asked_by, f"{asked_by} is not supported: {error}") from None
-        return [Choice(self._request(chat, limits), chat, self._common_chars(chat))]
+        return [WantedReply(self._request(chat, limits), chat, self._common_chars(chat))]
 
     def _calling(self) -> tuple[ToolChoice, set[str]]:
         """Whether the model may or must call, and the functions that it may."""
@@ -319,7 +319,7 @@ class CompletionBody(Body, kw_only=True):
     def _prompts(self) -> list[str]:
         return [self.prompt] if isinstance(self.prompt, str) else self.prompt
 
-    def _choices(self, text: Text, limits: Limits) -> list[Choice]:
+    def _choices(self, text: Text, limits: ReplyLimits) -> list[WantedReply]:
         """A plain prompt is given as it is, and so is its reply, with any thinking."""
         thinking, asked_by = self.thinking()
         if thinking or (thinking is False and getattr(text, "thinks", False)):
@@ -328,4 +328,4 @@ class CompletionBody(Body, kw_only=True):
         grammar = "" if schema is None else json_grammar(schema)
         plain = WrittenChat(text, (), "", grammar=grammar, stop=self._stops(), free=schema is None)
         written = [dataclasses.replace(plain, prompt=prompt) for prompt in self._prompts()]
-        return [Choice(self._request(each, limits), each) for each in written]
+        return [WantedReply(self._request(each, limits), each) for each in written]

@@ -3,7 +3,7 @@
 import secrets
 from collections.abc import AsyncIterator
 
-from draftcell.gateway.answers import Answer, Json, Reading, Source
+from draftcell.gateway.answers import Answer, Json, ReplyReading, Source
 from draftcell.gateway.bodies import ChatBody
 from draftcell.gateway.errors import ApiError
 from draftcell.gateway.events import event
@@ -16,7 +16,7 @@ class Completion(Answer):
     def __init__(self, source: Source) -> None:
         super().__init__(source)
         self._chat = chat = isinstance(source.body, ChatBody)
-        self._read: list[Reading] = []  # the last may be under way
+        self._read: list[ReplyReading] = []  # the last may be under way
         self._head: Json = {
             "id": f"{'chatcmpl' if chat else 'cmpl'}-{secrets.token_hex(12)}",
             "object": "chat.completion.chunk" if chat else "text_completion",
@@ -50,7 +50,7 @@ class Completion(Answer):
     def failure(self, error: ApiError) -> bytes:
         return event(error.body)
 
-    async def _readings(self) -> AsyncIterator[Reading]:
+    async def _readings(self) -> AsyncIterator[ReplyReading]:
         self._read.append(self._source.first)
         yield self._source.first
         async for reading in self._source.later:
@@ -77,7 +77,7 @@ class Completion(Answer):
         }
 
 
-def _message(reading: Reading, text: str, reasoning: str) -> Json:
+def _message(reading: ReplyReading, text: str, reasoning: str) -> Json:
     message: Json = {"role": "assistant", "content": text}
     if reasoning:
         message |= {"content": text or None, **_reasoning(reasoning)}
@@ -87,7 +87,7 @@ def _message(reading: Reading, text: str, reasoning: str) -> Json:
     return message
 
 
-def _delta(reading: Reading, piece: Delta) -> Json:
+def _delta(reading: ReplyReading, piece: Delta) -> Json:
     if piece.reasoning:
         return _reasoning(piece.reasoning)
     if piece.call is None:

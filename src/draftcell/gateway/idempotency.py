@@ -5,7 +5,7 @@ from hashlib import sha256
 from aiohttp import web
 from msgspec.structs import replace
 
-from draftcell.gateway.bodies import Choice
+from draftcell.gateway.bodies import WantedReply
 
 HEADER = "Idempotency-Key"
 KEY_BYTES = 16
@@ -23,8 +23,8 @@ def seed_of(key: bytes) -> int:
     return int.from_bytes(key[:7])
 
 
-def keyed(choices: list[Choice], key: bytes) -> list[Choice]:
-    def with_key(choice: Choice, index: int) -> Choice:
+def keyed(choices: list[WantedReply], key: bytes) -> list[WantedReply]:
+    def with_key(choice: WantedReply, index: int) -> WantedReply:
         circle = choice.request.circle and replace(choice.request.circle, key=key + index.to_bytes(4))
         return choice._replace(request=replace(choice.request, circle=circle))
 

@@ -18,7 +18,7 @@ class Strict(Struct, kw_only=True, forbid_unknown_fields=True):
     pass
 
 
-class Part(Strict):
+class ChatPart(Strict):
     type: Literal["text"]
     text: str
     prompt_cache_breakpoint: dict[str, Any] | None = None  # a hint; the cell caches every turn
@@ -34,18 +34,18 @@ class CalledFunction(Strict):
             raise bad_field("messages", f"in a call's arguments, {TOO_DEEP}")
 
 
-class Call(Strict):
+class ChatToolCall(Strict):
     id: str
     function: CalledFunction
     type: Literal["function"] = "function"
     index: int | None = None
 
 
-class Message(Strict):
+class MessageBody(Strict):
     role: Literal["system", "developer", "user", "assistant", "tool"]
-    content: str | list[Part] | None = None
+    content: str | list[ChatPart] | None = None
     name: str = ""
-    tool_calls: list[Call] = []
+    tool_calls: list[ChatToolCall] = []
     tool_call_id: str | None = None
     parsed: Any = None
     reasoning: str = ""
@@ -121,7 +121,7 @@ class ResponseFormat(Strict):
         return {"type": "object"} if self.type == "json_object" else None
 
 
-def conversation(messages: list[Message]) -> list[ChatMessage]:
+def conversation(messages: list[MessageBody]) -> list[ChatMessage]:
     """A prompt shows no ids, so each call must have one result, and the results are put in the order of their calls."""
     turns: list[ChatMessage] = []
     at = 0
@@ -139,7 +139,7 @@ def conversation(messages: list[Message]) -> list[ChatMessage]:
     return turns
 
 
-def _without_cut_call(messages: list[Message], at: int) -> Message:
+def _without_cut_call(messages: list[MessageBody], at: int) -> MessageBody:
     """A call that was cut short cannot be made, so it needs no result. It is left out if it has none."""
     calls = messages[at].tool_calls
     if not calls or is_json(calls[-1].function.arguments):

@@ -9,7 +9,7 @@ from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, Proc
 from prometheus_client.exposition import choose_encoder
 
 from draftcell.client import Reply
-from draftcell.gateway.pool import Pool
+from draftcell.gateway.pool import PhonePool
 
 NAME = "draftcell_gateway"
 OK, ABANDONED = "ok", "abandoned"
@@ -18,7 +18,7 @@ BUCKETS_S = 0.05, 0.1, 0.25, 0.5, 1, 2, 5, 10, 30
 
 
 class Metrics:
-    def __init__(self, pool: Pool, routes: Iterable[str]) -> None:
+    def __init__(self, pool: PhonePool, routes: Iterable[str]) -> None:
         self._pool = pool
         self._registry = all_ = CollectorRegistry()
         self.requests = Counter(f"{NAME}_requests", "Requests, by how they ended", ["route", "outcome"], registry=all_)
@@ -38,7 +38,7 @@ class Metrics:
         return web.Response(body=encode(self._registry), headers={hdrs.CONTENT_TYPE: kind})
 
 
-class Call:
+class MeteredRequest:
     """One request, from its arrival. Unless it is given an outcome, its caller left before the end."""
 
     def __init__(self, metrics: Metrics, route: str) -> None:

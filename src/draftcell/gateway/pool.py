@@ -23,7 +23,7 @@ SEAT_WITHIN_S = 1.0  # a short refusal, as for a phone that has just sent long p
 T = TypeVar("T")
 
 
-class Pool:
+class PhonePool:
     """Makes phones as they are needed, up to `size`. The first is made at once, so that bad options show early."""
 
     def __init__(self, make: Callable[[int], Client], size: int, most_waiting: int, wait_s: float) -> None:

@@ -15,8 +15,8 @@ from aiohttp import web
 from draftcell.client import Client, DeniedError
 from draftcell.client.credential import TokenSource, check_credential, claims_of, rider_of
 from draftcell.gateway.errors import ApiError, bad_key
-from draftcell.gateway.pool import RETRY_BUSY_S, Pool
-from draftcell.gateway.responses.memory import Memory
+from draftcell.gateway.pool import RETRY_BUSY_S, PhonePool
+from draftcell.gateway.responses.memory import ResponseMemory
 from draftcell.gateway.turnstile import Turnstile
 
 TRUSTED_S = 10.0  # for a token that the cell has taken. The cell still checks her name whenever text is asked for.
@@ -30,13 +30,13 @@ SWEEP_EVERY_S = 5.0
 MakeClient = Callable[[str | TokenSource], Client]
 
 
-class Rider:
+class GatewayRider:
     """Owns one rider's phone. It dials with the token of her latest request, so it outlasts any one token."""
 
     def __init__(self, name: str, token: str, make: MakeClient, wait_s: float) -> None:
         self.name, self.token = name, token
         self.client = make(lambda: self.token)
-        self.pool = Pool(lambda number: self.client, 1, MOST_WAITING, wait_s)
+        self.pool = PhonePool(lambda number: self.client, 1, MOST_WAITING, wait_s)
         self.requests = 0  # under way
         self.seen_at = time.monotonic()
         self._readers: dict[bytes, web.Request] = {}  # by the name of the reply that each is reading
@@ -66,19 +66,19 @@ class Rider:
 class Riders:
     """Owns the riders who have called lately, and the tokens that the cell has lately taken."""
 
-    def __init__(self, make: MakeClient, wait_s: float, memory: Memory) -> None:
+    def __init__(self, make: MakeClient, wait_s: float, memory: ResponseMemory) -> None:
         self._make = make
         self._wait_s = wait_s
         self._memory = memory
-        self._riders: dict[str, Rider] = {}
+        self._riders: dict[str, GatewayRider] = {}
         self._trusted_until: dict[str, float] = {}  # by token: a date, as its own expiry is
         self._checking = asyncio.Semaphore(MOST_CHECKS)
         self._unchecked = 0
         self._turnstile = Turnstile()
-        self._signing_in: set[Rider] = set()  # a move takes their phones along too
+        self._signing_in: set[GatewayRider] = set()  # a move takes their phones along too
 
     @asynccontextmanager
-    async def signed_in(self, token: str) -> AsyncIterator[Rider]:
+    async def signed_in(self, token: str) -> AsyncIterator[GatewayRider]:
         """The token's rider, who is kept until the block ends. Raises an `ApiError` if the cell denies it."""
         trusted = 0 < self._trusted_until.get(token, 0) - time.time() <= TRUSTED_S
         rider = self._riders.get(rider_of(token)) if trusted else None
@@ -92,7 +92,7 @@ class Riders:
             rider.requests -= 1
             rider.seen_at = time.monotonic()
 
-    def pools(self) -> list[Pool]:
+    def pools(self) -> list[PhonePool]:
         return [rider.pool for rider in (*self._riders.values(), *self._signing_in)]
 
     async def keep_sweeping(self) -> None:
@@ -105,7 +105,7 @@ class Riders:
                 if rider.client not in needed and time.monotonic() > rider.seen_at + IDLE_S:
                     self._drop(rider)
 
-    async def _check(self, token: str) -> Rider:
+    async def _check(self, token: str) -> GatewayRider:
         """On a new phone, since a forged token may have the name of a rider who is here.
 
         If she is not here, that phone becomes hers, so her first request costs one handshake.
@@ -125,11 +125,11 @@ class Riders:
                 unless_kept.pop_all()
             return self._riders[newcomer.name]
 
-    async def _sign_in(self, token: str, closing: ExitStack) -> Rider:
+    async def _sign_in(self, token: str, closing: ExitStack) -> GatewayRider:
         self._unchecked += 1
         try:
             async with self._checking:
-                newcomer = Rider(rider_of(token), token, self._make, self._wait_s)
+                newcomer = GatewayRider(rider_of(token), token, self._make, self._wait_s)
                 newcomer.client.wake_by = self._turnstile.enter
                 closing.callback(newcomer.pool.close)
                 self._signing_in.add(newcomer)
@@ -148,7 +148,7 @@ class Riders:
         until = time.time() + TRUSTED_S
         self._trusted_until[token] = min(until, expires) if isinstance(expires, int | float) else until
 
-    def _idle(self) -> list[Rider]:
+    def _idle(self) -> list[GatewayRider]:
         return [rider for rider in self._riders.values() if not rider.requests]
 
     def _make_room(self) -> None:
@@ -161,7 +161,7 @@ class Riders:
         self._memory.forget_phone(rider.client)
         self._drop(rider)
 
-    def _drop(self, rider: Rider) -> None:
+    def _drop(self, rider: GatewayRider) -> None:
         del self._riders[rider.name]
         rider.pool.close()
 

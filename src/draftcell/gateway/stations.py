@@ -12,7 +12,7 @@ from draftcell.protocol.wording import Wording, checksum
 NO_MODEL = Wording(name=checksum(""), engine=checksum(""))
 
 
-class Model(NamedTuple):
+class CellModel(NamedTuple):
     """What a phone must know of a cell's model, to put a chat in its words."""
 
     name: str
@@ -28,15 +28,15 @@ class Stations:
     servers: Mapping[int, Sequence[str]]
     cell: int
     names: Mapping[str, int] = field(default_factory=dict)  # the cells of those that were found by name
-    models: dict[int, Model] = field(default_factory=dict)  # by cell, since a pilot's have their own
-    load: Callable[[OtherModelError], Awaitable[Model]] | None = None
-    known: dict[Wording, Model] = field(default_factory=dict)  # all that a cell has given, and may give again
+    models: dict[int, CellModel] = field(default_factory=dict)  # by cell, since a pilot's have their own
+    load: Callable[[OtherModelError], Awaitable[CellModel]] | None = None
+    known: dict[Wording, CellModel] = field(default_factory=dict)  # all that a cell has given, and may give again
     unreadable: int | None = None  # the cell, if it last gave a model that cannot be loaded here
     _told: set[Wording] = field(default_factory=set)  # by a cell, which alone knows a model's engine
-    _loading: dict[Wording, asyncio.Future[Model]] = field(default_factory=dict)
+    _loading: dict[Wording, asyncio.Future[CellModel]] = field(default_factory=dict)
 
     @property
-    def model(self) -> Model:
+    def model(self) -> CellModel:
         return self.models[self.cell]
 
     def renumber(self, old: int, new: int) -> None:
@@ -47,11 +47,11 @@ class Stations:
         if self.cell == old:
             self.cell = new
 
-    def wording_of(self, model: Model) -> Wording:
+    def wording_of(self, model: CellModel) -> Wording:
         """To ask with. A model that no cell has named yet fits none, so that the cell says which it is."""
         return NO_MODEL if self.load and model.wording not in self._told else model.wording
 
-    async def follow(self, other: OtherModelError) -> Model:
+    async def follow(self, other: OtherModelError) -> CellModel:
         """Take the model that the cell now gives. Requests share one load, which outlasts a caller who hangs up."""
         wording, cell = other.wording, self.cell
         self.known.setdefault(self.model.wording, self.model)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from draftcell.guess.evidence import PROMPT, REPLY, Floats
 from draftcell.guess.index import Ids
-from draftcell.guess.trees import DRAFTED, END, PARENT, REPLY_AT, ROOM, TOKEN, Scratch, Seats, append, follow, grow
+from draftcell.guess.trees import DRAFTED, END, PARENT, REPLY_AT, ROOM, TOKEN, Scratch, SeatRows, append, follow, grow
 from draftcell.jit import scalar_kernel
 from draftcell.protocol.trees import CODES_A_NAT
 
@@ -17,7 +17,7 @@ SEAT, SIZE, DEEPEST = range(3)  # the columns of a turn
 
 
 @scalar_kernel
-def begin(seats: Seats, seat: int, prompt: Ids, reply: Ids) -> None:
+def begin(seats: SeatRows, seat: int, prompt: Ids, reply: Ids) -> None:
     marks = seats.marks[seat]
     marks[END] = 0
     for bit in range(seats.seen.shape[1]):
@@ -31,7 +31,7 @@ def begin(seats: Seats, seat: int, prompt: Ids, reply: Ids) -> None:
 
 @scalar_kernel
 def take_drafts(
-    seats: Seats, turns: Ids, tokens: Ids, backs: NDArray[np.uint8], codes: NDArray[np.uint8], trusts: Floats
+    seats: SeatRows, turns: Ids, tokens: Ids, backs: NDArray[np.uint8], codes: NDArray[np.uint8], trusts: Floats
 ) -> None:
     """The phones' drafts, end to end. One whose trust has no scale is a plain chain."""
     at = 0
@@ -49,7 +49,7 @@ def take_drafts(
 def grow_all(
     nodes: Ids,
     weights: Floats,
-    seats: Seats,
+    seats: SeatRows,
     work: Scratch,
     turns: Ids,
     least: float,
@@ -67,7 +67,9 @@ def grow_all(
 
 
 @scalar_kernel
-def follow_all(nodes: Ids, weights: Floats, seats: Seats, work: Scratch, turns: Ids, tokens: Ids, least: float) -> None:
+def follow_all(
+    nodes: Ids, weights: Floats, seats: SeatRows, work: Scratch, turns: Ids, tokens: Ids, least: float
+) -> None:
     """Replaces each turn's count of verified tokens with how many of them needed no phone."""
     at = 0
     for turn in range(len(turns)):

@@ -16,12 +16,12 @@ EXAMPLE = '{"reply": "The next train leaves at 9:15."}'
 CHUNK_CHARS = 1 << 20
 
 
-class Sample(Struct, gc=False):
+class SampleReply(Struct, gc=False):
     reply: str | list[Annotated[int, Meta(ge=0, lt=START)]]
 
 
-def samples(path: Path) -> Iterator[Sample]:
-    return read_lines(path, Sample, EXAMPLE)
+def samples(path: Path) -> Iterator[SampleReply]:
+    return read_lines(path, SampleReply, EXAMPLE)
 
 
 def read_samples(path: Path, encode: Callable[[list[str]], list[list[int]]]) -> Ids:
@@ -39,7 +39,7 @@ def read_samples(path: Path, encode: Callable[[list[str]], list[list[int]]]) -> 
     return np.frombuffer(text, np.int32).clip(0, START)
 
 
-def _chunk(lines: Iterator[Sample]) -> list[str | list[int]]:
+def _chunk(lines: Iterator[SampleReply]) -> list[str | list[int]]:
     """Enough to keep a tokenizer's threads busy, and few enough to bound its memory."""
     replies, chars = [], 0
     while chars < CHUNK_CHARS and (sample := next(lines, None)) is not None:

@@ -12,7 +12,7 @@ class Tokenizer(Protocol):
     def piece(self, token: int) -> bytes: ...
 
 
-class Greedy:
+class GreedyEncoder:
     """For a tokenizer that cannot encode: at each place, the longest piece that fits."""
 
     def __init__(self, piece: Callable[[int], bytes]) -> None:
@@ -34,7 +34,7 @@ class Greedy:
 
 
 def encoder(text: Tokenizer) -> Callable[[str], list[int]]:
-    return getattr(text, "encode", None) or Greedy(text.piece)
+    return getattr(text, "encode", None) or GreedyEncoder(text.piece)
 
 
 def bulk_encoder(text: Tokenizer) -> Callable[[list[str]], list[list[int]]]:

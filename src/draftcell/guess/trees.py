@@ -21,7 +21,7 @@ REPLY_AT, END, DRAFTED, ROOM = range(4)  # a seat's marks
 TOKEN, PARENT, STATE, NODE, DEPTH = range(GUESS := 5)  # the columns of a guess
 
 
-class Seats(NamedTuple):
+class SeatRows(NamedTuple):
     """A row for each seat."""
 
     text: Ids  # the session's own, with room beyond its end for a path of guesses
@@ -45,11 +45,11 @@ class Scratch(NamedTuple):
     tree: Ids
 
 
-def new_seats(count: int, chains: bool) -> Seats:
+def new_seats(count: int, chains: bool) -> SeatRows:
     text, seen = np.zeros((count, WINDOW + MAX_DRAFT_TOKENS), np.int32), np.zeros((count, SEEN_BITS), np.uint8)
     draft, parents = np.zeros((2, count, MAX_DRAFT_TOKENS), np.int32)
     claims, agreement = np.zeros(draft.shape, np.float32), np.full(count, FIRST_AGREEMENT, np.float32)
-    return Seats(text, seen, np.zeros((count, 4), np.int32), draft, parents, claims, agreement, chains)
+    return SeatRows(text, seen, np.zeros((count, 4), np.int32), draft, parents, claims, agreement, chains)
 
 
 def new_scratch() -> Scratch:
@@ -67,7 +67,9 @@ def new_scratch() -> Scratch:
 
 
 @scalar_kernel
-def _weigh(nodes: Ids, weights: Floats, seats: Seats, work: Scratch, seat: int, end: int, state: int, node: int) -> int:
+def _weigh(
+    nodes: Ids, weights: Floats, seats: SeatRows, work: Scratch, seat: int, end: int, state: int, node: int
+) -> int:
     """Fills `work` with the candidates after the seat's text up to `end`, and returns their number."""
     tokens, rows, marks, count = work.tokens, work.rows, seats.marks[seat], 0
     if node != NOWHERE:
@@ -81,7 +83,7 @@ def _weigh(nodes: Ids, weights: Floats, seats: Seats, work: Scratch, seat: int, 
 
 
 @scalar_kernel
-def _child(seats: Seats, seat: int, node: int, token: int) -> int:
+def _child(seats: SeatRows, seat: int, node: int, token: int) -> int:
     """A phone's guess counts only under the very text that it was made for."""
     if node != NOWHERE:
         for child in range(node + 1, seats.marks[seat, DRAFTED]):
@@ -94,7 +96,7 @@ def _child(seats: Seats, seat: int, node: int, token: int) -> int:
 def grow(
     nodes: Ids,
     weights: Floats,
-    seats: Seats,
+    seats: SeatRows,
     work: Scratch,
     seat: int,
     least: float,
@@ -139,7 +141,7 @@ def grow(
 
 
 @scalar_kernel
-def append(seats: Seats, seat: int, token: int, mark: int) -> None:
+def append(seats: SeatRows, seat: int, token: int, mark: int) -> None:
     text, marks = seats.text[seat], seats.marks[seat]
     if marks[END] == WINDOW:
         for at in range(WINDOW // 2):
@@ -151,7 +153,7 @@ def append(seats: Seats, seat: int, token: int, mark: int) -> None:
 
 
 @scalar_kernel
-def follow(nodes: Ids, weights: Floats, seats: Seats, work: Scratch, seat: int, tokens: Ids, least: float) -> int:
+def follow(nodes: Ids, weights: Floats, seats: SeatRows, work: Scratch, seat: int, tokens: Ids, least: float) -> int:
     """These tokens were verified after the text that was last merged. Each is a lesson, and then joins the text.
 
     Returns how many of them would have been guessed with no help from the phone, in a tree cut at `least`.
@@ -174,7 +176,7 @@ def follow(nodes: Ids, weights: Floats, seats: Seats, work: Scratch, seat: int, 
 
 @scalar_kernel
 def _lesson(
-    nodes: Ids, weights: Floats, seats: Seats, work: Scratch, seat: int, state: int, node: int, token: int
+    nodes: Ids, weights: Floats, seats: SeatRows, work: Scratch, seat: int, state: int, node: int, token: int
 ) -> float:
     """Returns the chance that this token was given."""
     count = _weigh(nodes, weights, seats, work, seat, seats.marks[seat, END], state, node)

@@ -12,7 +12,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from draftcell.logbook.record import Query, RequestRecord
+from draftcell.logbook.record import RecordQuery, RequestRecord
 from draftcell.ports import Clock
 from draftcell.sessions.erasures import owner
 
@@ -36,7 +36,7 @@ class Filed(Struct, gc=False):
         return self.user_unknown or self.rider in owners or self.user in owners
 
 
-class Source(Protocol):
+class OpenRecords(Protocol):
     """Holds the records of requests that are under way."""
 
     def under_way(self, now: float) -> list[Filed]: ...
@@ -53,7 +53,7 @@ class Logbook:
         self.clock = clock
         self.server = ""  # its owner sets these two
         self.retention_s = 0.0
-        self.sources: list[Source] = []
+        self.sources: list[OpenRecords] = []
         self._admitted = deque[Filed](maxlen=MOST_ADMITTED)
         self._unadmitted = deque[Filed](maxlen=MOST_UNADMITTED)
         self._denied = deque[Filed](maxlen=MOST_DENIED)
@@ -105,7 +105,7 @@ class Logbook:
         """For how long it has kept the record of every admitted request."""
         return min(self.clock.time() - self._whole_since, self.retention_s)
 
-    def read(self, query: Query) -> Iterator[list[RequestRecord]]:
+    def read(self, query: RecordQuery) -> Iterator[list[RequestRecord]]:
         """In short steps, between which the caller lets the batch loop run."""
         now, date = self.clock.time(), self.clock.date()
         name = None if query.rider is None else owner(query.rider)

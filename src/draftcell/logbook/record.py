@@ -25,7 +25,7 @@ NOT_SERVING = "the primary was not ready to serve"
 TOO_LONG = "too_long"  # an error's code in a record. Phones are told `bad_request`.
 
 
-class Query(Struct, forbid_unknown_fields=True, omit_defaults=True):
+class RecordQuery(Struct, forbid_unknown_fields=True, omit_defaults=True):
     """The query of `GET /requests`. A record must match all that is given."""
 
     rider: str | None = None  # the name in her tokens, or the `user` of her requests through a gateway

@@ -37,7 +37,7 @@ class NonconformingError(Exception):
 
 
 @dataclass(frozen=True)
-class Trial:
+class ConformanceTrial:
     name: str
     mixed: bool = False
     chains: bool = False
@@ -46,18 +46,18 @@ class Trial:
     losses: bool = False
 
 
-ALONE = Trial("alone, in a new process")
+ALONE = ConformanceTrial("alone, in a new process")
 TRIALS = (
-    Trial("batch mixes", mixed=True),
-    Trial("chains", chains=True),
-    Trial("trees", trees=True),
-    Trial("prefill in chunks", chunks=True),
-    Trial("cache loss", losses=True),
-    Trial("all at once", mixed=True, chains=True, trees=True, chunks=True, losses=True),
+    ConformanceTrial("batch mixes", mixed=True),
+    ConformanceTrial("chains", chains=True),
+    ConformanceTrial("trees", trees=True),
+    ConformanceTrial("prefill in chunks", chunks=True),
+    ConformanceTrial("cache loss", losses=True),
+    ConformanceTrial("all at once", mixed=True, chains=True, trees=True, chunks=True, losses=True),
 )
 
 
-def trials_of(takes_trees: bool) -> list[Trial]:
+def trials_of(takes_trees: bool) -> list[ConformanceTrial]:
     """An engine that takes no trees is given chains in their place."""
     if takes_trees:
         return list(TRIALS)
@@ -130,7 +130,12 @@ class Examiner:
     """Owns one trial's sessions and its count of what is cached, as a server would."""
 
     def __init__(
-        self, verifier: Verifier, trial: Trial, requests: list[Request], references: list[Verdict] | None, seed: int
+        self,
+        verifier: Verifier,
+        trial: ConformanceTrial,
+        requests: list[Request],
+        references: list[Verdict] | None,
+        seed: int,
     ) -> None:
         self.batches = 0
         self._verifier = verifier

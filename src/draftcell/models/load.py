@@ -20,7 +20,7 @@ from draftcell.models.elsewhere import Elsewhere
 from draftcell.models.names import PLUGIN as PLUGIN
 from draftcell.models.names import VLLM, runs_apart, takes_trees
 from draftcell.models.ngrams.drafter import NgramDrafter
-from draftcell.models.ngrams.table import Table
+from draftcell.models.ngrams.table import NgramTable
 from draftcell.models.published import published_files
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.models.standin.words import Words
@@ -31,7 +31,7 @@ from draftcell.settings import ModelSettings
 if TYPE_CHECKING:
     from draftcell.models.plugin.verifier import PluginVerifier
     from draftcell.models.real.files import ModelFiles
-    from draftcell.models.real.model import Model
+    from draftcell.models.real.model import CausalModel
     from draftcell.models.vllm.verifier import VllmVerifier
 
 STAND_IN = "hash"
@@ -171,16 +171,16 @@ def is_table(name: str) -> bool:
 
 
 @cache
-def _load_table(name: str) -> Table:
-    return Table(Path(name).read_bytes(), name)
+def _load_table(name: str) -> NgramTable:
+    return NgramTable(Path(name).read_bytes(), name)
 
 
 @cache
-def load_model(name: str, threads: int, *, exact: bool, context_tokens: int = 32_768) -> "Model":
+def load_model(name: str, threads: int, *, exact: bool, context_tokens: int = 32_768) -> "CausalModel":
     with _loading(name, weights=True):
-        from draftcell.models.real.model import Model
+        from draftcell.models.real.model import CausalModel
 
-        return Model(name.removeprefix(VLLM), threads, exact, context_tokens)
+        return CausalModel(name.removeprefix(VLLM), threads, exact, context_tokens)
 
 
 def export_model(name: str) -> bytes:

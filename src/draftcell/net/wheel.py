@@ -20,7 +20,7 @@ _setting = Struct("4l").pack  # an itimerspec: the period, and then the first ex
 _callback = operator.attrgetter("callback")
 
 
-class Entry(msgspec.Struct, eq=False):
+class WheelTimer(msgspec.Struct, eq=False):
     callback: Callable[[], object] | None
 
     def cancel(self) -> None:
@@ -37,7 +37,7 @@ class Wheel(RealClock):
     def __init__(self, slot_s: float) -> None:
         super().__init__()
         self._slot_s = slot_s
-        self._slots: dict[int, list[Entry]] = {}
+        self._slots: dict[int, list[WheelTimer]] = {}
         self._order: list[int] = []  # a heap of the slots
         self._turning = False
         self._file = _libc.timerfd_create(time.CLOCK_MONOTONIC, os.O_CLOEXEC)
@@ -45,8 +45,8 @@ class Wheel(RealClock):
             raise OSError(ctypes.get_errno(), "cannot create a timer")
         self._loop.add_reader(self._file, self._turn)
 
-    def call_at(self, when: float, callback: Callable[[], object]) -> Entry:
-        entry, slot = Entry(callback), int((when - self.offset_s) / self._slot_s) + 1
+    def call_at(self, when: float, callback: Callable[[], object]) -> WheelTimer:
+        entry, slot = WheelTimer(callback), int((when - self.offset_s) / self._slot_s) + 1
         if (entries := self._slots.get(slot)) is not None:
             entries.append(entry)
             return entry

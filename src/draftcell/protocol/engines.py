@@ -24,7 +24,7 @@ def readable(engine: int, tokenizer: int) -> bool:
     return not tokenizer or engine >> 8 * FINGERPRINT_BYTES == tokenizer % 2**TOKENIZER_BITS
 
 
-class Engine(Struct, array_like=True, frozen=True, gc=False):
+class EngineProfile(Struct, array_like=True, frozen=True, gc=False):
     """What a primary must know of a verifier's engine, to give it new sessions."""
 
     identity: EngineId = NOBODY

@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, field
 
-from draftcell.protocol.message import Message
+from draftcell.protocol.message import CellMessage
 from draftcell.protocol.phone import OWNER_BYTES as OWNER_BYTES
 from draftcell.protocol.ranges import Seconds, Serial
 
@@ -17,7 +17,7 @@ MOST_AGES = 5000  # in one message
 Moment = tuple[Seconds, Seconds]  # by one process's steady clock, and by its date
 
 
-class ErasureNews(Message):
+class ErasureNews(CellMessage):
     """It is about no cell."""
 
     erasures: bytes = b""  # new ones, or the whole parts that were wanted
@@ -30,7 +30,7 @@ class ErasureNews(Message):
             raise ValueError("erasures or their sums have an impossible length")
 
 
-class AskAges(Message):
+class AskAges(CellMessage):
     """When did the cell's recent sessions begin (`sessions.births`)?"""
 
     start: int  # of the asker
@@ -38,7 +38,7 @@ class AskAges(Message):
     heard: tuple[int, Serial]  # the start of the process that answered last, and its `count`
 
 
-class Ages(Message):
+class Ages(CellMessage):
     question: AskAges
     ages_s: dict[bytes, Seconds]  # by session, at most
     count: Serial

@@ -7,8 +7,8 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from draftcell.protocol.engines import NOBODY, Engine, EngineId
-from draftcell.protocol.message import Message
+from draftcell.protocol.engines import NOBODY, EngineId, EngineProfile
+from draftcell.protocol.message import CellMessage
 from draftcell.protocol.phone import Count, Finish, Request
 from draftcell.protocol.ranges import Amount, RankCode, Rate, Seconds, Slots, Span
 
@@ -56,11 +56,11 @@ class Backlog(Struct, array_like=True, frozen=True, gc=False):
         return max(self.prefill_s, self.room_s)
 
 
-class Need(Message):
+class Need(CellMessage):
     """The cell has more waiting than its own verifier can take."""
 
 
-class Offer(Message):
+class Offer(CellMessage):
     """Room in the lender's next batch."""
 
     slots: Slots
@@ -81,7 +81,7 @@ class Excerpt(Struct, array_like=True, gc=False):
     owner: bytes = b""  # with the request: its phone's hash, by which an erasure finds it
 
 
-class Warm(Message):
+class Warm(CellMessage):
     """A primary's orders to a server whose verifier has a cache. Polls are numbered upwards, across epochs."""
 
     poll: int
@@ -103,14 +103,14 @@ class Warm(Message):
     copied: Amount = 0  # tokens of this cell's guests there, that a verifier of another zone has too
 
 
-class Foresee(Message):
+class Foresee(CellMessage):
     """The cell's requests are about to begin like this one, since its notice has changed."""
 
     request: Request
     rank: RankCode
 
 
-class Stock(Message):
+class Stock(CellMessage):
     """All that a helper holds of the cell, and what more it could do."""
 
     poll: int
@@ -128,7 +128,7 @@ class Stock(Message):
     peak: Amount = 0  # of its cache, that the sessions which it checks will take as they grow
     top_up: Amount = 0  # the most that a text may lack there, and still be checked
     price: Rate = 0.0  # of a slot, in tokens
-    engine: Engine = Engine()
+    engine: EngineProfile = EngineProfile()
     spoken_for: dict[str, Amount] = {}  # of `room`, by other cells, for the loss of each server that the poll named
     owed: Amount = 0  # of `room`, to other cells, for whichever loss would take most. No guest may have it by choice.
     line: Backlog = Backlog()  # that a newcomer would find
@@ -141,7 +141,7 @@ class Stock(Message):
         return self.leaving_s is not None
 
 
-class Prefilled(Message):
+class Prefilled(CellMessage):
     """A helper has cached texts that phones are waiting for. If this is lost, the next poll shows the same."""
 
     texts: dict[bytes, Count]  # the length of each one's reply
@@ -153,7 +153,7 @@ class Loan(Struct, array_like=True, gc=False):
     parents: Sequence[int]
 
 
-class Borrow(Message):
+class Borrow(CellMessage):
     serial: int
     offered_at: Seconds | None  # None for turns that are due or have outbid the price, and need no offer
     loans: list[Loan]
@@ -165,7 +165,7 @@ class Borrow(Message):
     save_in_s: Rate = 0.0  # until a leg should end, to be in time for one of its primary's regular writes
 
 
-class Lent(Message):
+class Lent(CellMessage):
     serial: int
     verdicts: list[tuple[list[Count], Finish]]  # the lender had no room for any loans after these, unless `more`
     hashes: list[int] = []  # for each verdict, the running hash of the reply that it was computed from

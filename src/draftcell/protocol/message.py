@@ -5,5 +5,5 @@ from msgspec import Struct
 from draftcell.protocol.phone import Count
 
 
-class Message(Struct, array_like=True, tag=True, gc=False):
+class CellMessage(Struct, array_like=True, tag=True, gc=False):
     cell: Count

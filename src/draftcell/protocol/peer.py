@@ -12,7 +12,7 @@ from draftcell.protocol.editions import EditionNews
 from draftcell.protocol.engines import NOBODY, EngineId
 from draftcell.protocol.erasures import Ages, AskAges, ErasureNews
 from draftcell.protocol.lending import AboutLending
-from draftcell.protocol.message import Message
+from draftcell.protocol.message import CellMessage
 from draftcell.protocol.phone import Count, Finish, Request, Resume
 from draftcell.protocol.ranges import Amount, Dated, Hash, Line, Second, Seconds, Serial, Stamp, Term
 
@@ -35,7 +35,7 @@ class Member(Struct, array_like=True, frozen=True, gc=False):
     start: int
 
 
-class Found(Struct, array_like=True, frozen=True, gc=False):
+class CensusBasis(Struct, array_like=True, frozen=True, gc=False):
     """What a census had to go on from."""
 
     progress: Progress  # of the furthest whole copy
@@ -60,7 +60,7 @@ class Record(Struct, frozen=True, gc=False):
     reserve: Member | None = None  # awaited while a standby is skipped
     dated: Dated = 0  # the date of the last founding or recovery, in microseconds, or more if a known term was higher
     ranked: Term = 0  # a term past its own that a primary has ranked sessions in, which only wrong dates bring about
-    found: Found | None = None  # when its doubt began, in case a missing server has the note of a `Removal`
+    found: CensusBasis | None = None  # when its doubt began, in case a missing server has the note of a `Removal`
     open_lines: tuple[Line, ...] = ()  # so that a primary whose disks lack one still closes it
     site: tuple[str, ...] = ()  # the home and its disk, one of which has every write (`replication.site`)
     retention: Retention = (0, 0)  # the latest that a primary has heard of, for successors that have missed it
@@ -202,7 +202,7 @@ class Version(Struct, array_like=True, frozen=True, gc=False):
         return self.rank if length else (term, max(order - 1, 0), self.length)
 
 
-class Wait(Struct, array_like=True, frozen=True, gc=False):
+class AwaitedText(Struct, array_like=True, frozen=True, gc=False):
     """The text that a waiting phone has named (`sessions.waits`)."""
 
     session: bytes
@@ -215,7 +215,7 @@ class Wait(Struct, array_like=True, frozen=True, gc=False):
     marks: tuple[tuple[Line, Second], ...] = ()  # those marks, in an entry of no session
 
 
-Waits = dict[Wait, Second]  # each with the second of its line in which it was last asked
+Waits = dict[AwaitedText, Second]  # each with the second of its line in which it was last asked
 
 
 class Removal(Struct, array_like=True, frozen=True, gc=False):
@@ -224,10 +224,10 @@ class Removal(Struct, array_like=True, frozen=True, gc=False):
     progress: Progress  # how far it had got
     lines: tuple[Line, ...]  # that it knew. It says nothing of any other.
 
-    def knew(self, found: Found) -> bool:
+    def knew(self, found: CensusBasis) -> bool:
         return set(found.lines).issubset(self.lines)
 
-    def passed(self, found: Found) -> bool:
+    def passed(self, found: CensusBasis) -> bool:
         """Whether those copies may be short."""
         return self.knew(found) and self.progress > found.progress
 
@@ -287,7 +287,7 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
         return not self.willing, self.cold, self.lacks(sessions), self.starved, not home, self.cells, self.seats
 
 
-class Step(Message):
+class Step(CellMessage):
     """Between a primary and one standby. `sync` numbers the attempts to bring that standby into step."""
 
     epoch: Count
@@ -367,7 +367,7 @@ class Write(Step):
         return not (self.lines or self.waits or self.cleared or self.early or self.barred)
 
 
-class Beat(Message):
+class Beat(CellMessage):
     """A calm primary's heartbeat between two writes. It changes nothing, and is not answered."""
 
     epoch: Count
@@ -390,7 +390,7 @@ class Decline(Step):
     lines: Lines = {}
 
 
-class Handover(Step):
+class HandoverRequest(Step, tag="Handover"):
     reason: str
     unhealthy: bool = False  # so the successor should not wait for the sender to become its standby
     lag_s: Seconds = 0.0  # the sender's, if that is the reason. A successor whose own is no better stays out.
@@ -416,14 +416,14 @@ class Prepared(Step):
     round_s: Seconds = 0.0  # for one turn each, of the sessions that it checks already
 
 
-class Resumes(Message):
+class Resumes(CellMessage):
     """The sender has handed the cell over, and speaks for the phones that it owed tokens (`cell.handover.riders`)."""
 
     epoch: Count  # that has ended
     phones: dict[str, Resume]
 
 
-class FromRelay(Message):
+class FromRelay(CellMessage):
     """What has happened on the phones' links that a standby passes on to its primary."""
 
     events: list[tuple[int, int, bytes]]  # the link's number, the kind of event, and its data
@@ -433,7 +433,7 @@ class ToRelay(FromRelay):
     """What the primary does with those links."""
 
 
-class PreVote(Message, tag="Canvass"):
+class PreVote(CellMessage, tag="Canvass"):
     poll: int
     founding: bool = False  # to a server that is no candidate, which answers without taking the cell on
     retention_s: Count = 0  # for which the sender keeps its copy of a cell that has left its fleet file
@@ -441,7 +441,7 @@ class PreVote(Message, tag="Canvass"):
     offers: bool = False  # the sender has sessions of the cell, although the record does not name it
 
 
-class Witness(Message):
+class Witness(CellMessage):
     poll: int
     known: Record | None
     lost: bool  # it neither leads the cell nor hears a primary
@@ -458,7 +458,7 @@ class Witness(Message):
     absorbed: bool = False  # it is the primary, and it and its standbys have saved all that the asker held
 
 
-class Fetch(Message):
+class Fetch(CellMessage):
     """Another cell's primary asks for the session of a rider who has moved there."""
 
     session: bytes
@@ -480,7 +480,7 @@ class Fetch(Message):
     current: bool = False  # she has repeated her request after a challenge, so it is no late message
 
 
-class Fetched(Message):
+class Fetched(CellMessage):
     """The standbys confirmed this primary after it was asked, so nobody had more."""
 
     session: bytes
@@ -497,7 +497,7 @@ class Fetched(Message):
     maybe_late: bool = False  # she names a text that a move may have replaced, which only a `current` fetch gets
 
 
-class Taken(Message):
+class Taken(CellMessage):
     """Another cell has saved the reply that it fetched."""
 
     session: bytes
@@ -514,26 +514,26 @@ class Recall(Taken):
     onward: Departure | None = None  # which leads to the reply
 
 
-class Seeking(Message):
+class Seeking(CellMessage):
     """Riders are waiting elsewhere for replies of this cell."""
 
     requests: bytes  # as in the record store's lists (`cell.sought`)
 
 
-class Carried(Message):
+class Carried(CellMessage):
     """Its sender may not reach those servers, so any other that gets this passes the message on."""
 
     to: list[str]
     message: Fetch | Fetched | Seeking
 
 
-class Reminder(Message):
+class Reminder(CellMessage):
     """The sender has been checking the cell's replies of that engine (`cell.reminders`)."""
 
     engine: EngineId
 
 
-FromPrimary = Lead | Compare | Fill | Write | Handover
+FromPrimary = Lead | Compare | Fill | Write | HandoverRequest
 FromStandby = Join | Holdings | Filled | Confirm | Decline
 AboutHandover = Prepare | Prepared | Resumes
 AboutRelays = FromRelay | ToRelay

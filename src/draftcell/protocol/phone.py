@@ -172,11 +172,11 @@ class TreeOrder(Order, frozen=True, gc=False):
     scale: Annotated[float, Meta(ge=0, le=10)] = 1.0
 
 
-class Message(Struct, array_like=True, omit_defaults=True, gc=False):
+class PhoneMessage(Struct, array_like=True, omit_defaults=True, gc=False):
     pass
 
 
-class Hello(Message, tag=0):
+class Hello(PhoneMessage, tag=0):
     version: int
     cell: Count
     credential: Credential  # a signed token, or a name if there are none
@@ -185,7 +185,7 @@ class Hello(Message, tag=0):
     relays: bool = False  # it asks for a relay when it loses the primary
 
 
-class Find(Message, tag=9):
+class Find(PhoneMessage, tag=9):
     """Sent in place of a hello, to any server of the fleet. It answers once, and closes the link."""
 
     version: int
@@ -193,7 +193,7 @@ class Find(Message, tag=9):
     credential: Credential
 
 
-class Vouching(Message, kw_only=True):
+class Vouching(PhoneMessage, kw_only=True):
     """Last fields. By repeating `Status.doubt`, a phone says that it was never shown more than it names."""
 
     vouch: Count = 0
@@ -266,7 +266,7 @@ class Resume(Moving, tag=2):
         return self.trial or not self.owed(cell)
 
 
-class Draft(Message, tag=3):
+class Draft(PhoneMessage, tag=3):
     position: Count
     tokens: Annotated[list[Count], Meta(max_length=limits.MAX_DRAFT_TOKENS)]
     follows: bool  # whether it continues the previous draft message, and not the acknowledged text
@@ -281,7 +281,7 @@ class Draft(Message, tag=3):
             raise ValueError("a draft's shape needs two bytes for each token, the first above 0")
 
 
-class Alive(Message, tag=4):
+class Alive(PhoneMessage, tag=4):
     """It is timed as a draft is, so that the server knows the channel of a phone that is sending none."""
 
     stamp: Count | None = None
@@ -289,24 +289,24 @@ class Alive(Message, tag=4):
     lost: bool = False  # on a spare link: the phone does not hear the primary, and asks for a relay
 
 
-class Leave(Message, tag=5):
+class Leave(PhoneMessage, tag=5):
     """Give up the seat. The session stays resumable."""
 
 
-class Enquire(Message, tag=10):
+class Enquire(PhoneMessage, tag=10):
     """Any server answers with `Kept`. It needs no seat, and does not disturb a session."""
 
     serial: Count
     users: Annotated[tuple[User, ...], Meta(max_length=MOST_USERS)] = ()  # whose marks it wants
 
 
-class Look(Message, tag=11):
+class Look(PhoneMessage, tag=11):
     """Ask the primary for the notice that its status names."""
 
     text: bool  # or else only its tools
 
 
-class Status(Message, tag=16):
+class Status(PhoneMessage, tag=16):
     """Sent in answer to hello, on every change, and as the heartbeat of a quiet link."""
 
     epoch: int
@@ -323,7 +323,7 @@ class Status(Message, tag=16):
     spares_ms: int = 0  # a phone that is being served may open no spare link until this link is so old
 
 
-class Admit(Message, tag=17):
+class Admit(PhoneMessage, tag=17):
     ticket: int
     session: bytes
 
@@ -337,7 +337,7 @@ class NamingAdmit(Admit, tag=17):
     mark: bytes = b""  # of the request's user, if it has one
 
 
-class Ack(Message, tag=18):
+class Ack(PhoneMessage, tag=18):
     ticket: int
     position: int
     tokens: list[int]  # empty if the ack only carries an order
@@ -352,7 +352,7 @@ class TreeAck(Ack, tag=18):
     order: TreeOrder
 
 
-class Wait(Message, tag=18, omit_defaults=False):
+class Wait(PhoneMessage, tag=18, omit_defaults=False):
     """An admitted reply has no seat on this link. The phone resumes, unless it has a resume unanswered there.
 
     That is what any phone does about an ack that leaves a gap, so this is written as one, with a further field.
@@ -373,7 +373,7 @@ class Doubted(Wait, tag=18):
     term: tuple[Count, int, Count] | None = None  # that cell, its primary's epoch, and its `Status.doubt`
 
 
-class Refuse(Message, tag=19):
+class Refuse(PhoneMessage, tag=19):
     """Only a new request is ever refused."""
 
     ticket: int
@@ -385,7 +385,7 @@ class NamingRefuse(Refuse, tag=19):
     id: bytes = b""  # that the request's session would have, by which an operator finds its record
 
 
-class Error(Message, tag=20):
+class Error(PhoneMessage, tag=20):
     """The request can never succeed."""
 
     ticket: int
@@ -400,7 +400,7 @@ class OtherModel(Error, tag=20):
     servers: list[str]  # that run it, and so publish its files
 
 
-class Prefixes(Message, tag=24):
+class Prefixes(PhoneMessage, tag=24):
     """The operator's named prefixes, sent to a phone that has another version."""
 
     version: int
@@ -410,7 +410,7 @@ class Prefixes(Message, tag=24):
     max_reply_tokens: Count = 0  # 0 for no cap
 
 
-class Posted(Message, tag=27):
+class Posted(PhoneMessage, tag=27):
     version: str
     text: str | None
     tools: str  # a JSON array
@@ -421,7 +421,7 @@ class File(Struct, array_like=True, frozen=True):
     size: Count
 
 
-class Found(Message, tag=25):
+class Found(PhoneMessage, tag=25):
     station: str
     cell: Count
     servers: list[str]
@@ -433,7 +433,7 @@ class Found(Message, tag=25):
     wording: Wording | None = None
 
 
-class Kept(Message, tag=26):
+class Kept(PhoneMessage, tag=26):
     """What a phone needs to forget its own copies of text when the cell does."""
 
     serial: int
@@ -468,7 +468,7 @@ encode = msgspec.msgpack.Encoder().encode
 from_phone: msgspec.msgpack.Decoder[FromPhone] = msgspec.msgpack.Decoder(FromPhone)
 
 
-class Reader:
+class ToPhoneDecoder:
     """Decodes what a server sends, with its admissions, acks and refusals in these forms."""
 
     def __init__(self, admit: type[Admit], ack: type[Ack], refuse: type[Refuse]) -> None:
@@ -484,7 +484,7 @@ class Reader:
         return message
 
 
-to_phone, to_client = Reader(Admit, Ack, Refuse), Reader(NamingAdmit, TreeAck, NamingRefuse)
+to_phone, to_client = ToPhoneDecoder(Admit, Ack, Refuse), ToPhoneDecoder(NamingAdmit, TreeAck, NamingRefuse)
 
 
 def encode_draft(draft: Draft) -> bytes:

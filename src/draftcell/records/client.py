@@ -21,7 +21,7 @@ AGES_AT_ONCE = 32
 AGES_READ_FOR_S = TRY_FOR_S  # so a batch that is not answered is the last
 
 
-class Read(NamedTuple):
+class PendingRead(NamedTuple):
     cell: int
     done: Callable[[Reading], object]
     failed: Callable[[str], object]
@@ -38,12 +38,12 @@ class CellRecords:
         self._calls: set[asyncio.Task[None]] = set()
         self._closed = False
         self._reading, self._swapping, self._probing, self._erasing = Lane(1), Lane(SWAPS_AT_ONCE), Lane(1), Lane(1)
-        self._unsent: list[Read] = []
+        self._unsent: list[PendingRead] = []
 
     def read(self, cell: int, done: Callable[[Reading], object], failed: Callable[[str], object]) -> None:
         """All the reads that are asked for before the next turn share one call."""
 
-        def close() -> list[Read]:
+        def close() -> list[PendingRead]:
             if self._unsent is reads:
                 self._unsent = []
             return reads
@@ -55,7 +55,7 @@ class CellRecords:
         def ask() -> Awaitable[list[Reading]]:
             return self._renewed(partial(self._store.look_at, [read.cell for read in close()]))
 
-        (reads := self._unsent).append(Read(cell, done, failed))
+        (reads := self._unsent).append(PendingRead(cell, done, failed))
         if len(reads) == 1:
             self._start(self._reading, ask, answered, lambda reason: [read.failed(reason) for read in close()])
 

@@ -17,7 +17,7 @@ from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.protocol.erasures import ERASURE_BYTES
 from draftcell.records.etcd_connections import Connections
 from draftcell.records.etcd_member import SILENT, EtcdCredentials, EtcdMember, Lease, Range, Transaction
-from draftcell.records.pacing import Pace
+from draftcell.records.pacing import StorePace
 from draftcell.records.store import (
     ANSWER_WITHIN_S,
     EDITION,
@@ -56,7 +56,7 @@ class EtcdStore(Store):
         """A server's `number` chooses the member that it asks first, so that a fleet spreads over them."""
         self.place = f"the prefix {settings.prefix}"
         self._usual_s = 0.0  # for a call to end either way, of late
-        self._pace = Pace()
+        self._pace = StorePace()
         self._preferred = self._number = number
         self._prefix = settings.prefix
         self._settings = settings

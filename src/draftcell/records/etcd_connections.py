@@ -48,7 +48,7 @@ async def _once(request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType)
         raise aiohttp.ClientConnectionError(str(error)) from error
 
 
-class Connection:
+class EtcdConnection:
     """One connection to one member, which is never replaced behind its user's back."""
 
     def __init__(self, url: str, tls: Tls) -> None:
@@ -95,9 +95,9 @@ class Connections:
 
     def __init__(self, urls: Iterable[str]) -> None:
         self.era = 0
-        self._open: set[Connection] = set()
-        self._anchors: dict[str, Connection] = {}
-        self._unsent: dict[tuple[Connection, str], asyncio.Task[int]] = {}  # questions, by anchor and path
+        self._open: set[EtcdConnection] = set()
+        self._anchors: dict[str, EtcdConnection] = {}
+        self._unsent: dict[tuple[EtcdConnection, str], asyncio.Task[int]] = {}  # questions, by anchor and path
         self._sounded_at: dict[str, float] = {}  # by member, while `silent` waits for its answer
         self._tasks: set[asyncio.Task[Any]] = set()
         self._closing: set[asyncio.Task[None]] = set()
@@ -111,12 +111,12 @@ class Connections:
         for anchor in [anchor for url, anchor in self._anchors.items() if url not in self._urls]:
             self.drop(anchor)
 
-    async def connect(self, url: str, tls: Tls) -> Connection:
+    async def connect(self, url: str, tls: Tls) -> EtcdConnection:
         while (connection := await self._connect(url, tls)) is None:
             pass
         return connection
 
-    def drop(self, connection: Connection) -> None:
+    def drop(self, connection: EtcdConnection) -> None:
         if connection in self._open:
             self._open.remove(connection)
             if self._anchors.get(connection.url) is connection:
@@ -147,11 +147,11 @@ class Connections:
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await asyncio.gather(*(connection.close() for connection in self._open), *self._closing)
 
-    async def _connect(self, url: str, tls: Tls) -> Connection | None:
+    async def _connect(self, url: str, tls: Tls) -> EtcdConnection | None:
         """None if it became the member's anchor."""
         first = all(each.url != url for each in self._open)  # so the check need not wait for this dial
         check = self._spawn(objection(url, tls)) if first else None
-        self._open.add(connection := Connection(url, tls))
+        self._open.add(connection := EtcdConnection(url, tls))
         try:
             await connection.ask("/version")
             while not connection.era:
@@ -204,7 +204,7 @@ class Connections:
         """While some anchor answers, the store is only distant or between leaders."""
         return max(began + VOUCH_WITHIN_S, min(began, self._heard_at) + ELECTION_S)
 
-    async def _in_quorum(self, anchor: Connection) -> int:
+    async def _in_quorum(self, anchor: EtcdConnection) -> int:
         """Another member counts only with a quorum, since one that was cut off may have run through a restore."""
         if status := await self._status(anchor, "/version"):  # which it answers at once, even in an election
             backoff = Backoff(ASK_AGAIN_WITHIN_S)
@@ -213,7 +213,7 @@ class Connections:
                 await backoff.wait()
         return status
 
-    async def _status(self, anchor: Connection, path: str) -> int:
+    async def _status(self, anchor: EtcdConnection, path: str) -> int:
         """0 if the anchor has ended. A question that is given up goes on waiting, or a pause would end it.
 
         All who ask before a question is sent share it, so no queue grows however slowly the anchor answers.

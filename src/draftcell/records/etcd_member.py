@@ -13,8 +13,8 @@ import msgspec
 from msgspec import Struct
 
 from draftcell.records.etcd_connections import FAILURES, Connections, EndedError
-from draftcell.records.etcd_pool import Pool
-from draftcell.records.pacing import LONGEST_CALL_S, Pace
+from draftcell.records.etcd_pool import ConnectionPool
+from draftcell.records.pacing import LONGEST_CALL_S, StorePace
 from draftcell.records.store import TRY_FOR_S, StoreError
 
 # With this, a member that has no leader refuses at once instead of holding the call through an election.
@@ -48,7 +48,7 @@ CAUSES = {
 
 
 # The gateway leaves out whatever is zero, false or empty, and sends numbers as strings.
-class Stored(Struct):
+class KeyValue(Struct):
     key: bytes
     create_revision: str
     mod_revision: str
@@ -57,13 +57,13 @@ class Stored(Struct):
 
 
 class Range(Struct):
-    kvs: list[Stored] = []
+    kvs: list[KeyValue] = []
 
     def value(self) -> bytes | None:
         return self.kvs[0].value if self.kvs else None
 
 
-class Step(Struct):
+class TxnStep(Struct):
     response_range: Range = msgspec.field(default_factory=Range)
 
 
@@ -74,7 +74,7 @@ class Header(Struct):
 
 class Transaction(Struct):
     header: Header
-    responses: list[Step]
+    responses: list[TxnStep]
     succeeded: bool = False
     era: int = 0  # of the connection that it came on
 
@@ -109,12 +109,12 @@ class EtcdMember:
     """
 
     def __init__(
-        self, connections: Connections, pace: Pace, url: str, credentials: EtcdCredentials, token: str = ""
+        self, connections: Connections, pace: StorePace, url: str, credentials: EtcdCredentials, token: str = ""
     ) -> None:
         self.url = url.rstrip("/")
         self._connections = connections
         self._pace = pace
-        self._pool = Pool(connections, self.url)
+        self._pool = ConnectionPool(connections, self.url)
         self._login: asyncio.Task[str] | None = None
         self._spent = ""  # the last token that was given up
         self._calls: set[asyncio.Task[object]] = set()

@@ -9,13 +9,13 @@ import ssl
 from math import inf
 from typing import Any
 
-from draftcell.records.etcd_connections import CONNECT_WITHIN_S, Connection, Connections
+from draftcell.records.etcd_connections import CONNECT_WITHIN_S, Connections, EtcdConnection
 
 DIALS_AT_ONCE = 4
 DIAL_AGAIN_S = 0.5  # however many are pending, since a network that has healed may never answer those
 
 
-class Pool:
+class ConnectionPool:
     """Owns the idle connections and the dials. A call takes whichever connection is free first."""
 
     def __init__(self, connections: Connections, url: str) -> None:
@@ -23,12 +23,12 @@ class Pool:
         self._connections = connections
         self._url = url
         self._tls: ssl.SSLContext | None = None
-        self._idle: list[Connection] = []
-        self._dials: set[asyncio.Task[Connection]] = set()
+        self._idle: list[EtcdConnection] = []
+        self._dials: set[asyncio.Task[EtcdConnection]] = set()
         self._dialled_at = -inf
         self._news: asyncio.Future[BaseException | None] | None = None  # of a free connection, or why a dial failed
 
-    async def take(self) -> Connection:
+    async def take(self) -> EtcdConnection:
         loop = asyncio.get_running_loop()
         self.waiting.add(caller := asyncio.current_task())
         try:
@@ -46,7 +46,7 @@ class Pool:
         finally:
             self.waiting.remove(caller)
 
-    def give_back(self, connection: Connection) -> None:
+    def give_back(self, connection: EtcdConnection) -> None:
         self._idle.append(connection)
         self._tell(None)
 
@@ -63,12 +63,12 @@ class Pool:
         while self._idle:
             self._connections.drop(self._idle.pop())
 
-    async def _dial(self) -> Connection:
+    async def _dial(self) -> EtcdConnection:
         """It outlasts the call that began it, since a distant member would otherwise never be reached."""
         async with asyncio.timeout(CONNECT_WITHIN_S):
             return await self._connections.connect(self._url, self._tls)
 
-    def _dialled(self, dial: asyncio.Task[Connection]) -> None:
+    def _dialled(self, dial: asyncio.Task[EtcdConnection]) -> None:
         wanted = dial in self._dials
         self._dials.discard(dial)
         if dial.cancelled():

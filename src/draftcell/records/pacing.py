@@ -16,7 +16,7 @@ LONGEST_PAUSE_S = 0.8  # which a failover may lose after the store is back
 LONGEST_CALL_S = 30.0
 
 
-class Pace:
+class StorePace:
     """Owns how long the store takes: over the newest read that it has answered, or the newest write if that is longer.
 
     An answer counts even if its caller has left. Silence does not, so a store that is down is soon found out.

@@ -45,7 +45,7 @@ class SqliteStore(Store):
         if file.is_dir() or not file.parent.is_dir():
             raise UserError(f"records.sqlite: {path} must be a file in a folder that exists")
         self.place = str(file.resolve())
-        self._worker = Worker(file)
+        self._worker = SqliteWorker(file)
 
     @property
     def site(self) -> str:
@@ -92,7 +92,7 @@ class SqliteStore(Store):
         question["guards"] = [] if expected is None else [(LINEAGE, _hex(expected.lineage))]
         try:
             if self._worker.listening.done():
-                self._worker = Worker(self._worker.file)
+                self._worker = SqliteWorker(self._worker.file)
             return await asyncio.wait_for(self._worker.ask(question), ANSWER_WITHIN_S)
         except TimeoutError:
             raise StoreError("no answer in time") from None
@@ -108,7 +108,7 @@ def _unhex(value: str | None) -> bytes | None:
     return None if value is None else bytes.fromhex(value)
 
 
-class Worker:
+class SqliteWorker:
     """One worker process. It exits when its socket closes, so it never outlives the server."""
 
     def __init__(self, file: Path) -> None:

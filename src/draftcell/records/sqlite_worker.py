@@ -29,7 +29,7 @@ ERASURE_SUMS = -3  # as in `store`
 Eras = dict[str, tuple[str, str]]  # by row: its era, and a digest of its value
 
 
-class Question(NamedTuple):
+class StoreCall(NamedTuple):
     """A read, or with `new` a swap. Values are in hex."""
 
     until: float
@@ -59,7 +59,7 @@ def current(db: sqlite3.Connection, cell: int) -> str | None:
     return None if row is None else str(row[0])
 
 
-def transact(path: str, eras: Eras, question: Question) -> dict[str, object]:
+def transact(path: str, eras: Eras, question: StoreCall) -> dict[str, object]:
     _, guards, cell, old, new, era, parts, erasures = question
     with closing(sqlite3.connect(path, isolation_level=None, timeout=0)) as db:
         # EXTRA also syncs the folder after the journal is deleted, which is the moment of commit.
@@ -118,7 +118,7 @@ def noting(path: str) -> Iterator[Eras]:
 
 
 def answer(path: str, *fields: Any, **named: Any) -> dict[str, object]:
-    question = Question(*fields, **named)
+    question = StoreCall(*fields, **named)
     # SQLite's own waiting backs off to 100 ms, which a takeover would feel.
     while time.monotonic() < question.until:
         try:

@@ -19,7 +19,7 @@ from dataclasses import replace as replace_fields
 
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import NO_PROCESS, Handover, Lines, Member, Rank, Record, Waits, Witness
+from draftcell.protocol.peer import NO_PROCESS, HandoverRequest, Lines, Member, Rank, Record, Waits, Witness
 from draftcell.replication.holders import added, holders
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, FRESH_S, GIVE_UP_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.lines import behind_s
@@ -39,7 +39,7 @@ class EpochClaim:
     record: Record
     reason: str
     absent: tuple[str, ...] = ()  # listed servers that did not answer
-    request: Handover | None = None
+    request: HandoverRequest | None = None
     without: frozenset[str] = frozenset()  # servers that an operator has given up
     former: tuple[str, ...] = ()  # candidates under earlier fleet files
     era: str = ""  # of the store, in which it was made
@@ -58,7 +58,7 @@ class Poll:
     stored: Record | None
     answers: dict[Member, Witness]  # this server's own among them
     waited_s: float  # besides a round trip
-    request: Handover | None = None  # the primary's, that this server take the cell
+    request: HandoverRequest | None = None  # the primary's, that this server take the cell
     gone: frozenset[str] | None = None  # if an operator has asked for a recovery: the servers to go on without
     sure: bool = True  # the store has lost no swap, as far as `stored`
     all_heard_s: float = 0.0  # for which it has not been `short`

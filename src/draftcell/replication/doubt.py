@@ -20,7 +20,7 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Found, Piece, PreVote, Progress, Record, Removal, Wait, Witness
+from draftcell.protocol.peer import AwaitedText, CensusBasis, Piece, PreVote, Progress, Record, Removal, Witness
 from draftcell.protocol.phone import Resume
 from draftcell.replication.ageing import Ageing
 from draftcell.replication.context import Context
@@ -95,7 +95,7 @@ class Doubt:
         """Of service, until phones that cannot vouch are served again."""
         return max(0, self._primary.retention_s + 1 - lines.second_of(self._table.clock)) if self.missing else 0
 
-    def counted(self, left_out: tuple[str, ...], found: Found | None) -> None:
+    def counted(self, left_out: tuple[str, ...], found: CensusBasis | None) -> None:
         """The term's first census is over. What an earlier one found still counts if it lacked the same server."""
         if self.found and self.found.dropped and self.found.without != left_out:  # no copy that got as far has come
             self._run_out(self.found)
@@ -122,7 +122,7 @@ class Doubt:
         elif name in found.without:
             self.found = replace(found, without=unmet) if unmet and not served_on else None
 
-    def _run_out(self, found: Found) -> None:
+    def _run_out(self, found: CensusBasis) -> None:
         """Those copies may be short. What has been served since is stamped in a later line, and stays."""
         self.found = replace(found, short=True)
         if not self._ran_out:
@@ -166,7 +166,7 @@ class Doubt:
             return False
         return bool(self.waits_of(phone, request.session))
 
-    def waits_of(self, phone: str, name: bytes) -> list[Wait]:
+    def waits_of(self, phone: str, name: bytes) -> list[AwaitedText]:
         saved = {wait: second for wait, second in self._table.waits.items() if wait.session == name}
         return [wait for wait in waits.standing(saved) if wait.owner == owner(phone)]
 
@@ -206,7 +206,7 @@ class Doubt:
     def save(self, request: Sought, has_copy: bool) -> bool:
         """False if it has no room. Any newcomer waits at position 0, so those have their own, and less with no copy."""
         table = self._table
-        wait = Wait(request.session, request.owner, request.position, request.text_hash, table.line)
+        wait = AwaitedText(request.session, request.owner, request.position, request.text_hash, table.line)
         wait, marks = waits.begun(table.waits, wait, lines.marks_of(table.lines))
         if wait not in table.waits:
             alike = [each for each in table.waits if bool(each.position) == bool(wait.position)]
@@ -217,7 +217,7 @@ class Doubt:
         table.meet_waits(dict.fromkeys((marks, wait), lines.second_of(table.clock)))
         return True
 
-    def _matched(self, named: Resume | Wait) -> bool:
+    def _matched(self, named: Resume | AwaitedText) -> bool:
         copy = self._table.get(named.session)
         return copy is not None and copy.begins_with(named.position, named.text_hash)
 
@@ -290,7 +290,7 @@ class Doubt:
         if not (self._primary.outsiders.unheard() or self._primary.outsiders.with_notice):
             self.void(list(waits.standing(self._table.waits)))
 
-    def void(self, standing: list[Wait]) -> None:
+    def void(self, standing: list[AwaitedText]) -> None:
         """A cell with no doubt gives a final error for text that it lacks, so no old disk may bring that back."""
         table = self._table
         unmet = (wait for wait in standing if not (self.missing or self._matched(wait)))

@@ -6,7 +6,7 @@ from math import inf
 from statistics import median_low
 
 from draftcell.protocol.limits import PROMISED_RESUME_S
-from draftcell.protocol.peer import Handover, Member, PreVote, Record, Witness
+from draftcell.protocol.peer import HandoverRequest, Member, PreVote, Record, Witness
 from draftcell.replication.claims import EpochClaim, Poll, decide, electors, newest_of, on_site
 from draftcell.replication.context import LEFT_BEHIND, Context
 from draftcell.replication.enquiry import Enquiry, latecomers
@@ -29,7 +29,7 @@ class Election:
         self.waiting_for = "the cell record has not been read yet"
         self.spare_since: float | None = None  # when the record was found not to name this server
         self.awaited: list[str] = []  # the servers that a recovery or a founding lacks
-        self.request: Handover | None = None  # the primary's, that this server take the cell
+        self.request: HandoverRequest | None = None  # the primary's, that this server take the cell
         self._first_known = context.copy.record
         self._context = context
         self._testify = testify

@@ -15,7 +15,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import Found, Holdings, Lines, Member, Record, Removal
+from draftcell.protocol.peer import CensusBasis, Holdings, Lines, Member, Record, Removal
 from draftcell.replication.claims import EpochClaim
 from draftcell.replication.context import Context
 from draftcell.replication.timing import LATE_S
@@ -38,7 +38,7 @@ class Inheritance:
     def __init__(self, context: Context, claim: EpochClaim, begin_line: Callable[[], object]) -> None:
         self.complete = False
         self.written = 0  # once this write is synced, the disk has all that was inherited
-        self.found: Found | None = None  # by a census that left a server out, if no process vouched for it
+        self.found: CensusBasis | None = None  # by a census that left a server out, if no process vouched for it
         self.began_at = context.clock.time()
         self._context = context
         record = self._record = claim.record
@@ -115,7 +115,9 @@ class Inheritance:
         stamped = set(map(lines.line_of, stamps))
         served = stamped & {*record.open_lines, *map(lines.line_of, filter(lines.second_of, stamps))}
         served -= table.joint_lines
-        found = Found(self._furthest, tuple(sorted(served)), left_out, None, record.term - 1, tuple(stamped - served))
+        found = CensusBasis(
+            self._furthest, tuple(sorted(served)), left_out, None, record.term - 1, tuple(stamped - served)
+        )
         further = [note.progress for note in notes.values() if note.passed(found) and not self._vouched]
         epoch, _ = max([self._furthest, *further])
         last = {name for name, note in notes.items() if note.knew(found) and note.progress[0] == epoch}

@@ -7,7 +7,7 @@ therefore supposes a notice above all that it has (`claims`).
 A notice never expires. So a server that the doubt has done without still holds back the notice, and nothing else.
 """
 
-from draftcell.protocol.peer import OPERATOR, Rank, Wait
+from draftcell.protocol.peer import OPERATOR, AwaitedText, Rank
 from draftcell.replication.doubt import Doubt
 from draftcell.replication.holders import Former
 from draftcell.replication.membership import Membership
@@ -47,7 +47,7 @@ class NoticeRank:
         self.latest = max(self.latest, rank) if unheard else rank
         if unheard:  # the missing server's may be current, so it must not expire
             table = self._table
-            wait = Wait(waits.LATEST_NOTICE, owner(OPERATOR), 0, None, table.line)
+            wait = AwaitedText(waits.LATEST_NOTICE, owner(OPERATOR), 0, None, table.line)
             if self._waited_in != table.clock:
                 self._waited_in, entries = table.clock, waits.begun(table.waits, wait, lines.marks_of(table.lines))
                 table.meet_waits(dict.fromkeys(entries, lines.second_of(table.clock)))

@@ -9,7 +9,7 @@ Once the line has been served for the whole retention, any such text has expired
 from math import inf
 from typing import Protocol
 
-from draftcell.protocol.peer import PreVote, Wait, Witness
+from draftcell.protocol.peer import AwaitedText, PreVote, Witness
 from draftcell.protocol.phone import Resume
 from draftcell.replication.context import Context
 from draftcell.replication.core import PrimaryCore
@@ -75,7 +75,7 @@ class Outsiders:
         primary.doubt.hold(phone, resume, now)
         return True
 
-    def _in_time(self, saved: list[Wait]) -> bool:
+    def _in_time(self, saved: list[AwaitedText]) -> bool:
         """Whether the request came before this line had expired anything, now or when it began to wait."""
         table = self._primary.table
         young = second_of(table.clock) <= self._primary.retention_s

@@ -210,7 +210,7 @@ class Replica:
         if isinstance(role, Primary):
             step = message.cell, message.epoch, message.sync
             context.send(sender.name, peer.Decline(*step, role.membership.record, role.table.lines))
-        elif not isinstance(message, peer.Handover):
+        elif not isinstance(message, peer.HandoverRequest):
             was_in_step, was_lost = role.in_step, role.lost
             role.receive(sender, message)
             if was_lost and not role.lost:

@@ -19,20 +19,20 @@ KEPT_S = 60.0  # a finding is, so that a rider who waits for a seat, or asks for
 Wait = Callable[[], Callable[[], object]]  # puts a request aside, and gives what takes it up again
 
 
-class Outcome(Enum):
+class ModerationOutcome(Enum):
     PASSED = auto()
     FLAGGED = auto()
     UNREADABLE = auto()  # the service is up, and will not take this text
     DOWN = auto()
 
 
-class Finding(NamedTuple):
-    outcome: Outcome
+class ModerationFinding(NamedTuple):
+    outcome: ModerationOutcome
     categories: tuple[str, ...] = ()
 
 
 class Moderator(Protocol):
-    def screen(self, settings: ModerationSettings, text: str, done: Callable[[Finding], object]) -> None:
+    def screen(self, settings: ModerationSettings, text: str, done: Callable[[ModerationFinding], object]) -> None:
         """Call `done` once, later, and within the settings' timeout."""
 
 
@@ -52,7 +52,7 @@ def riders_text(text: Text, request: Request) -> str:
 class _Call:
     digest: bytes  # of the text and the settings
     waiting: list[Callable[[], object]]  # takes up each of the rider's requests, in the order in which they came
-    finding: Finding | None = None
+    finding: ModerationFinding | None = None
     until: float = inf
 
 
@@ -66,7 +66,7 @@ class Screening:
 
     def finding(
         self, moderator: Moderator, settings: ModerationSettings, rider: str, request: Request, wait: Wait
-    ) -> Finding | None:
+    ) -> ModerationFinding | None:
         """None if it is not yet known. `wait` has then been called, and what it gave is called when to ask again."""
         call = self._calls.get(rider)
         if call is not None and call.finding is None:
@@ -75,7 +75,7 @@ class Screening:
         said = riders_text(self._text, request)
         digest = sha256(encode((settings, said))).digest()
         if call is not None and call.finding is not None and call.digest == digest:
-            if call.finding.outcome is Outcome.DOWN:
+            if call.finding.outcome is ModerationOutcome.DOWN:
                 del self._calls[rider]  # it may be up for her next try
             return call.finding
         self._calls.pop(rider, None)
@@ -87,7 +87,7 @@ class Screening:
         while self._calls and next(iter(self._calls.values())).until <= now:
             del self._calls[next(iter(self._calls))]
 
-    def _found(self, call: _Call, finding: Finding) -> None:
+    def _found(self, call: _Call, finding: ModerationFinding) -> None:
         """Only a digest of the text is kept from here on."""
         waiting, call.waiting = call.waiting, []
         call.finding, call.until = finding, self._clock.time() + KEPT_S

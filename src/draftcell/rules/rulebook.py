@@ -7,7 +7,7 @@ from draftcell.models.base import Verifier
 from draftcell.models.notices import Notice
 from draftcell.models.text import template_sum
 from draftcell.ports import Clock
-from draftcell.protocol.engines import Engine
+from draftcell.protocol.engines import EngineProfile
 from draftcell.protocol.phone import Request
 from draftcell.protocol.rules import (
     CONTENT_FLAGGED,
@@ -19,7 +19,7 @@ from draftcell.protocol.rules import (
 from draftcell.protocol.wording import Wording
 from draftcell.rules.breach import Breach
 from draftcell.rules.hourly import Hourly
-from draftcell.rules.moderation import Moderator, Outcome, Screening, Wait
+from draftcell.rules.moderation import ModerationOutcome, Moderator, Screening, Wait
 from draftcell.rules.system_prompt import SystemPrompt
 from draftcell.sessions.session import Session
 from draftcell.sessions.table import Table
@@ -37,7 +37,7 @@ OTHER_TEMPLATE = Breach(
 )
 
 
-class Server(Protocol):
+class RulesContext(Protocol):
     """What the rules need of the server around a cell."""
 
     fleet: Fleet
@@ -49,7 +49,7 @@ class Server(Protocol):
 class Rulebook:
     """Owns what one primary has worked out and counted. It reads the rules anew each time, so `apply` changes them."""
 
-    def __init__(self, server: Server, table: Table, notices: Sequence[Notice], clock: Clock) -> None:
+    def __init__(self, server: RulesContext, table: Table, notices: Sequence[Notice], clock: Clock) -> None:
         """`notices` are the cell's latest, which the caller keeps up to date."""
         self._server = server
         self._text = server.verifier.text
@@ -62,7 +62,7 @@ class Rulebook:
     def in_force(self) -> bool:
         return self._server.fleet.rules is not None
 
-    def breach(self, rider: str, request: Request, engine: Engine, wait: Wait, now: float) -> Breach | None:
+    def breach(self, rider: str, request: Request, engine: EngineProfile, wait: Wait, now: float) -> Breach | None:
         """What keeps a request that has been vetted from opening a session. It is WAITING if `wait` was called."""
         rules = self._server.fleet.rules
         if rules is None:
@@ -104,7 +104,7 @@ class Rulebook:
             return None
         return self._hourly.breach(rider, rules.requests_per_hour, rules.tokens_per_hour, now)
 
-    def _without_system_prompt(self, rules: RuleSettings, request: Request, engine: Engine) -> Breach | None:
+    def _without_system_prompt(self, rules: RuleSettings, request: Request, engine: EngineProfile) -> Breach | None:
         if rules.system_prompt is None:
             return None
         fleet, text = self._server.fleet, self._text
@@ -122,13 +122,13 @@ class Rulebook:
         finding = self._screening.finding(self._server.moderator, rules.moderation, rider, request, wait)
         if finding is None:
             return WAITING
-        if finding.outcome is Outcome.PASSED:
+        if finding.outcome is ModerationOutcome.PASSED:
             return None
-        if finding.outcome is Outcome.DOWN:
+        if finding.outcome is ModerationOutcome.DOWN:
             return _when_down(rules.moderation)
         if rules.is_hourly:
             self._hourly.charge_refused(rider, now)  # or she could try one wording after another for nothing
-        if finding.outcome is Outcome.UNREADABLE:
+        if finding.outcome is ModerationOutcome.UNREADABLE:
             return UNREADABLE
         categories = f" ({', '.join(finding.categories)})" if finding.categories else ""
         return Breach(CONTENT_FLAGGED, f"the operator's moderation service has flagged this request{categories}")

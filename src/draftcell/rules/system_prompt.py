@@ -15,7 +15,7 @@ from draftcell.models.text import Text
 from draftcell.protocol.phone import Request
 from draftcell.protocol.rules import SYSTEM_PROMPT_REQUIRED, SYSTEM_TURN_FORBIDDEN
 from draftcell.rules.breach import Breach
-from draftcell.rules.turns import SYSTEM, Turns, writings
+from draftcell.rules.turns import SYSTEM, TemplateTurns, writings
 
 MOST_TEXTS = 4  # of the operator's, after the compulsory one
 BLANKS = re.compile(r"\s*")
@@ -43,7 +43,7 @@ class SystemPrompt:
 
     def __init__(self, text: Text, name: str, prefixes: Mapping[str, str]) -> None:
         self._text = text
-        self._turns = Turns(text)
+        self._turns = TemplateTurns(text)
         self._prompt = self._spellings(prefixes[name])
         self._prefixes = [spelling for prefix in prefixes.values() for spelling in self._spellings(prefix)]
         self._frames: dict[str, set[Frame]] = {}  # by the version of the notice whose tools they offer

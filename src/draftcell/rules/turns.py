@@ -40,7 +40,7 @@ def as_plain_text(text: Text, prompt: str) -> str:
     return ESCAPES.sub("", "\n".join([*parts, prompt[done:]]))
 
 
-class Turns:
+class TemplateTurns:
     """What one chat template writes in the turns of riders, of the model and of tools."""
 
     def __init__(self, text: Text) -> None:

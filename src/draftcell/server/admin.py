@@ -16,7 +16,7 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 
 from draftcell.cell.node import Node
 from draftcell.errors import UserError
-from draftcell.logbook.record import COVERS, Query
+from draftcell.logbook.record import COVERS, RecordQuery
 from draftcell.net.callers import callers
 from draftcell.net.credentials import Audience, Credentials
 from draftcell.net.gate import Gate
@@ -24,11 +24,11 @@ from draftcell.net.security import Security
 from draftcell.protocol.admin import Erasure
 from draftcell.protocol.limits import HELLO_WITHIN_S
 from draftcell.server import notices, purges
-from draftcell.server.admin_access import READERS, Access
+from draftcell.server.admin_access import READERS, AdminAccess
 from draftcell.server.keeper import Obey, Order
 from draftcell.server.metrics.export import Exporter
 from draftcell.server.metrics.live import Live
-from draftcell.server.metrics.survey import Survey
+from draftcell.server.metrics.survey import FleetSurvey
 
 MOST_BODY_BYTES = 8 << 20  # an edition comes as plain JSON, which is several times its size in the record store
 CELL = r"/cells/{cell:[0-9]{1,10}}"
@@ -43,7 +43,7 @@ _encoder = msgspec.json.Encoder()
 
 
 class Admin:
-    def __init__(self, node: Node, access: Access, survey: Survey, obey: Obey, front_pid: int) -> None:
+    def __init__(self, node: Node, access: AdminAccess, survey: FleetSurvey, obey: Obey, front_pid: int) -> None:
         self._obey = obey
         self._survey = survey
         self._node = node
@@ -133,7 +133,7 @@ class Admin:
 
     async def requests(self, request: web.Request) -> web.StreamResponse:
         try:
-            query = msgspec.convert(dict(request.query), Query, strict=False)
+            query = msgspec.convert(dict(request.query), RecordQuery, strict=False)
         except msgspec.ValidationError as error:
             raise web.HTTPBadRequest(text=f"{error}\n") from None
         logbook = self._node.logbook
@@ -174,8 +174,8 @@ async def admin_port(app: web.Application, host: str, port: int, security: Secur
 
 
 def admin_app(node: Node, credentials: Credentials, obey: Obey, front_pid: int) -> web.Application:
-    access = Access(credentials, node)
-    admin = Admin(node, access, Survey(node, credentials), obey, front_pid)
+    access = AdminAccess(credentials, node)
+    admin = Admin(node, access, FleetSurvey(node, credentials), obey, front_pid)
     app = web.Application(client_max_size=MOST_BODY_BYTES)
     posting = access.guard(partial(notices.notice, node, credentials), "notices", "admin")
     app.cleanup_ctx.append(admin.recording)

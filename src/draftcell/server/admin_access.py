@@ -20,7 +20,7 @@ def neighbours(node: Node) -> list[ServerSettings]:
     return [server for server in node.resources.fleet.servers if server.name in names]
 
 
-class Access:
+class AdminAccess:
     def __init__(self, credentials: Credentials, node: Node) -> None:
         self._credentials = credentials
         self._node = node

@@ -9,7 +9,7 @@ from draftcell.net.security import Security
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_MESSAGE_BYTES
 from draftcell.server.corpus import glance
 from draftcell.server.front.downloads import check_file
-from draftcell.server.front.wire import Options
+from draftcell.server.front.wire import FrontOptions
 from draftcell.server.moderator import credentials_of
 from draftcell.server.outgoing import Outgoing
 from draftcell.server.provider import Provider
@@ -41,10 +41,10 @@ class Config:
         self.provider = Provider(launch.name, security.credentials.riders, launch.data)
         self.provider.start(fleet.riders)
 
-    def phone_options(self, fleet: Fleet) -> Options:
+    def phone_options(self, fleet: Fleet) -> FrontOptions:
         most_bytes = MAX_MESSAGE_BYTES + MAX_DRAFT_TOKENS * most_padding(self.fleet)
         access = fleet.tls, fleet.origins, fleet.secret_file is not None
-        return Options(self.host, self.server.port, most_bytes, *access, fleet.download_mbit_s)
+        return FrontOptions(self.host, self.server.port, most_bytes, *access, fleet.download_mbit_s)
 
 
 def check_config(launch: Launch, fleet: Fleet) -> ServerSettings:

@@ -23,7 +23,7 @@ from draftcell.records.store import ANSWER_WITHIN_S, Store, StoreError
 from draftcell.replication.context import logger
 from draftcell.server import own_file
 from draftcell.server.config import Config, Launch
-from draftcell.server.later import Deny, EditionProgress, LaterEditions, Question
+from draftcell.server.later import Deny, EditionProgress, EditionQuestion, LaterEditions
 from draftcell.server.outgoing import Outgoing, OutgoingFile
 from draftcell.server.preflight import check_program, check_start
 from draftcell.server.reload import needs_restart, until_restart
@@ -156,7 +156,7 @@ class Keeper:
         if order == "settings":
             return msgspec.json.encode(self._edition).decode()
         if order == "catch up":
-            return msgspec.json.encode(await self._catch_up(msgspec.json.decode(body, type=Question))).decode()
+            return msgspec.json.encode(await self._catch_up(msgspec.json.decode(body, type=EditionQuestion))).decode()
         if order == "stay":
             if self._signals.ending:
                 raise UserError(f"{self._name} is stopping or restarting, so run this again once it is back")
@@ -212,7 +212,7 @@ class Keeper:
         await self._config.provider.prepare(fleet.riders)
         return needs_restart(self._config, fleet)
 
-    async def _catch_up(self, question: Question) -> EditionProgress:
+    async def _catch_up(self, question: EditionQuestion) -> EditionProgress:
         """Find a later edition wherever that is quickest, and put its denials in force. The rest may take longer."""
         await self._attached.wait()
         if not (question.servers or question.store or question.others or self._later):
@@ -234,7 +234,7 @@ class Keeper:
             await self._later.enforce()
         return EditionProgress(self._later.obeyed, bool(self._problem), self._rivals(question), self._later.retention_s)
 
-    def _rivals(self, question: Question) -> list[str]:
+    def _rivals(self, question: EditionQuestion) -> list[str]:
         return [name for name, edition in question.others.items() if not self._later.knows(edition)]
 
     async def _ask(self, fleet: Fleet, server: ServerSettings | None) -> Edition | None:

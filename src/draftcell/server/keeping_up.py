@@ -14,7 +14,7 @@ import msgspec
 from draftcell.cell.node import Node
 from draftcell.replication.timing import PROBE_EVERY_S
 from draftcell.server.keeper import Obey
-from draftcell.server.later import EditionProgress, Question
+from draftcell.server.later import EditionProgress, EditionQuestion
 
 SOONEST_S, SLOWEST_S = 0.1, 2.0  # between two questions
 STUCK_S = 3.0
@@ -47,7 +47,9 @@ class KeepingUp:
         while True:
             await self._wanted.wait()
             self._wanted.clear()
-            question = Question(self._editions.ahead_of(self._progress.obeyed), self._store_due, dict(self._others))
+            question = EditionQuestion(
+                self._editions.ahead_of(self._progress.obeyed), self._store_due, dict(self._others)
+            )
             self._store_due = False
             answer = await self._obey("catch up", msgspec.json.encode(question))
             self._progress = msgspec.json.decode(answer, type=EditionProgress)

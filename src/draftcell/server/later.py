@@ -20,7 +20,7 @@ FILE_NAME = "later-settings.json"
 Deny = Callable[[DenyList], Awaitable[None]]
 
 
-class Question(Struct):
+class EditionQuestion(Struct):
     """From a node that may have missed an edition."""
 
     servers: list[str]  # that say that they have a later one

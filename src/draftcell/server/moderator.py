@@ -14,7 +14,7 @@ from draftcell.net.resolver import Resolver
 from draftcell.net.tls import client_context
 from draftcell.protocol.admin import Concern
 from draftcell.replication.context import logger
-from draftcell.rules.moderation import Finding, Outcome
+from draftcell.rules.moderation import ModerationFinding, ModerationOutcome
 from draftcell.settings import Fleet, ModerationSettings, TlsSettings
 from draftcell.textfile import read_text
 
@@ -61,7 +61,7 @@ class HttpModerator:
         self._calls: set[asyncio.Task[None]] = set()
         self._problem = ""  # with the latest call
 
-    def screen(self, settings: ModerationSettings, text: str, done: Callable[[Finding], object]) -> None:
+    def screen(self, settings: ModerationSettings, text: str, done: Callable[[ModerationFinding], object]) -> None:
         call = asyncio.create_task(self._screen(settings, text, done))
         self._calls.add(call)
         call.add_done_callback(self._calls.discard)
@@ -78,20 +78,22 @@ class HttpModerator:
         if self._http is not None:
             await self._http.close()
 
-    async def _screen(self, settings: ModerationSettings, text: str, done: Callable[[Finding], object]) -> None:
+    async def _screen(
+        self, settings: ModerationSettings, text: str, done: Callable[[ModerationFinding], object]
+    ) -> None:
         problem = ""
         try:
             async with asyncio.timeout(settings.timeout_s):
                 finding = await self._post(settings, text)
         except (aiohttp.ClientError, OSError, ValueError, RecursionError, UserError) as error:
-            finding, self._credentials = Finding(Outcome.DOWN), None
+            finding, self._credentials = ModerationFinding(ModerationOutcome.DOWN), None
             problem = f"the moderation service fails: {str(error) or 'no answer in time'}"
         if bool(problem) != bool(self._problem):
             logger.warning("%s: %s", self._name, problem or "the moderation service answers again")
         self._problem = problem
         done(finding)
 
-    async def _post(self, settings: ModerationSettings, text: str) -> Finding:
+    async def _post(self, settings: ModerationSettings, text: str) -> ModerationFinding:
         """The key is read again after each reload and each failure, so a new one needs no restart."""
         credentials = self._credentials
         if credentials is None or credentials.settings is not settings:
@@ -104,7 +106,7 @@ class HttpModerator:
         ) as response:
             if response.status in ABOUT_THE_TEXT:
                 logger.warning("%s: the moderation service rejects a text with status %d", self._name, response.status)
-                return Finding(Outcome.UNREADABLE)
+                return ModerationFinding(ModerationOutcome.UNREADABLE)
             if response.status != HTTPStatus.OK:
                 raise UserError(f"it answers with status {response.status}")
             return _finding_in(await _body_of(response))
@@ -119,7 +121,7 @@ async def _body_of(response: aiohttp.ClientResponse) -> bytes:
     return body
 
 
-def _finding_in(body: bytes) -> Finding:
+def _finding_in(body: bytes) -> ModerationFinding:
     try:
         results = msgspec.json.decode(body, type=_Answer).results
     except msgspec.DecodeError as error:
@@ -128,6 +130,6 @@ def _finding_in(body: bytes) -> Finding:
         raise UserError("its answer has no results")
     flagged = [result for result in results if result.flagged]
     if not flagged:
-        return Finding(Outcome.PASSED)
+        return ModerationFinding(ModerationOutcome.PASSED)
     categories = {name for result in flagged for name, found in (result.categories or {}).items() if found}
-    return Finding(Outcome.FLAGGED, tuple(sorted(categories)[:MOST_CATEGORIES]))
+    return ModerationFinding(ModerationOutcome.FLAGGED, tuple(sorted(categories)[:MOST_CATEGORIES]))

@@ -6,7 +6,7 @@ from contextlib import suppress
 import msgspec
 from aiohttp import web
 
-from draftcell.admin.client import AdminClient, AdminError, RefusedError
+from draftcell.admin.client import AdminClient, AdminError, AdminRefusedError
 from draftcell.admin.notices import call_board
 from draftcell.cell.node import Node
 from draftcell.engine.seating.board import Board
@@ -36,7 +36,7 @@ async def notice(node: Node, credentials: Credentials, request: web.Request) -> 
         else:
             async with AdminClient(fleet, reader=credentials, audience="notices") as admin:
                 answer = await call_board(admin, fleet, cell, body)
-    except RefusedError:
+    except AdminRefusedError:
         raise
     except AdminError as error:
         raise web.HTTPServiceUnavailable(text=f"{error}\n") from None

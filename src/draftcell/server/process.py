@@ -45,7 +45,7 @@ from draftcell.server.keeper import Keeper, Obey
 from draftcell.server.keeping_up import KeepingUp
 from draftcell.server.moderator import HttpModerator
 from draftcell.server.peer_access import PeerAccess
-from draftcell.server.reload import Publisher, Reloader
+from draftcell.server.reload import ReloadablePort, Reloader
 from draftcell.server.signals import Signals
 from draftcell.server.stopping import Draining, Stopping, ask_for_time
 from draftcell.server.trial import TrialRecord
@@ -135,7 +135,7 @@ async def listen_for_peers(config: Config, accept: Acceptor, stack: contextlib.A
 
 
 def follow_files(
-    config: Config, node: Node, store: Store, phones: Publisher, stack: contextlib.AsyncExitStack
+    config: Config, node: Node, store: Store, phones: ReloadablePort, stack: contextlib.AsyncExitStack
 ) -> Reloader:
     launch, provider = config.launch, config.provider
     corpus, checks = CorpusLoader(launch.name, node.resources), node.host_concerns

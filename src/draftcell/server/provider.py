@@ -29,7 +29,7 @@ MOST_BYTES = 256 << 10
 NO_KEY = "it has no key for signatures: RSA of 2,048 bits or more, EC or Ed25519"
 
 
-class Kept(msgspec.Struct, frozen=True):
+class KeptKeys(msgspec.Struct, frozen=True):
     jwks: str
     document: str
 
@@ -41,7 +41,7 @@ class Provider:
         self._name = name
         self._keys = keys
         self._path = folder / FILE_NAME
-        self._kept: Kept | None = None
+        self._kept: KeptKeys | None = None
         self._problem = ""
         self._asked_at = -inf  # for the keys in use
         self._writing = asyncio.Lock()
@@ -55,7 +55,7 @@ class Provider:
                 raise UserError(f"{settings.jwks}: {NO_KEY}")
         elif settings:
             with suppress(OSError, ValueError, msgspec.DecodeError, UserError):  # then the next fetch writes it again
-                if (kept := msgspec.json.decode(self._path.read_bytes(), type=Kept)).jwks == settings.jwks:
+                if (kept := msgspec.json.decode(self._path.read_bytes(), type=KeptKeys)).jwks == settings.jwks:
                     keys, self._kept = read_keys(kept.document, settings), kept
         self._keys.use(settings, keys, -inf)
 
@@ -114,7 +114,7 @@ class Provider:
         self._asked_at = asked_at
         self._keys.use(settings, keys, asked_at)
         async with self._writing:
-            if settings.is_url and (kept := Kept(settings.jwks, document)) != self._kept:
+            if settings.is_url and (kept := KeptKeys(settings.jwks, document)) != self._kept:
                 try:
                     await asyncio.to_thread(write_durably, self._path, msgspec.json.encode(kept))
                 except OSError as error:

@@ -18,7 +18,7 @@ from draftcell.server.directory import Directory
 from draftcell.settings import PORTS, Fleet, check_addresses
 
 
-class Publisher(Protocol):
+class ReloadablePort(Protocol):
     """Whatever has the phones' port."""
 
     files: dict[str, File]
@@ -29,7 +29,7 @@ class Publisher(Protocol):
 class Reloader:
     """Owns the rule that a reload applies whole or not at all, and says what it could not apply."""
 
-    def __init__(self, config: Config, node: Node, store: Store, phones: Publisher, corpus: CorpusLoader) -> None:
+    def __init__(self, config: Config, node: Node, store: Store, phones: ReloadablePort, corpus: CorpusLoader) -> None:
         self._node = node
         self._security, self._provider, self._me = config.security, config.provider, config.server
         self._store = store

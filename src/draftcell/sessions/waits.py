@@ -10,7 +10,7 @@ began at the same marks share one entry for them, which lives as long as any of 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import Wait, Waits
+from draftcell.protocol.peer import AwaitedText, Waits
 from draftcell.protocol.phone import Count
 from draftcell.protocol.ranges import Hash
 from draftcell.sessions.erasures import owner
@@ -35,15 +35,15 @@ class Sought(Struct, array_like=True, frozen=True, gc=False):
         return owner(phone) == self.owner
 
 
-def begun(waits: Waits, wait: Wait, marks: Marks) -> tuple[Wait, Wait]:
+def begun(waits: Waits, wait: AwaitedText, marks: Marks) -> tuple[AwaitedText, AwaitedText]:
     """The entries to save: that wait, and the marks at which its session's first standing one began."""
     first = next(iter(standing({each: at for each, at in waits.items() if each.session == wait.session})), None)
     noted = tuple(sorted((gone_before(waits, first) if first else marks).items()))
     since = draw(noted)
-    return replace(wait, since=since), Wait(b"", b"", 0, None, wait.line, since=since, marks=noted)
+    return replace(wait, since=since), AwaitedText(b"", b"", 0, None, wait.line, since=since, marks=noted)
 
 
-def gone_before(waits: Waits, wait: Wait) -> Marks:
+def gone_before(waits: Waits, wait: AwaitedText) -> Marks:
     return dict(next((each.marks for each in waits if each.since == wait.since and each.marks), ()))
 
 

@@ -7,7 +7,7 @@ from draftcell.protocol.peer import Batches
 from draftcell.protocol.phone import Request
 
 
-class Row(Struct, array_like=True, gc=False):
+class JobRow(Struct, array_like=True, gc=False):
     """A `Job`. It carries the whole reply, so the owner keeps no copy that could differ from the worker's."""
 
     session: bytes
@@ -25,7 +25,7 @@ class Slice(Struct, array_like=True, gc=False):
     """One that has rows is answered with a `Verified`."""
 
     forgotten: list[bytes]  # keys to drop first
-    rows: list[Row]
+    rows: list[JobRow]
 
 
 class WorkerDemand(Struct, frozen=True):

@@ -29,7 +29,7 @@ EARLY_STEP_S = 0.002
 SHORT_BATCHES = 0.01  # that may start late or not be full. Fewer would save less than the staler drafts cost.
 
 
-class Owner:
+class VerifierOwner:
     """Owns the verifier's time, its measured cost, and the room that each worker has in its cache."""
 
     def __init__(self, verifier: Verifier, clock: Clock, workers: int, on_batch: OnBatch | None = None) -> None:

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from draftcell.models.base import CHAIN, Job, Verdict, Verified, Verifier
 from draftcell.protocol.phone import Finish, Request
 from draftcell.sessions.session import TOKEN_TYPE
-from draftcell.verifier.messages import Row, Slice
+from draftcell.verifier.messages import JobRow, Slice
 
 NOTHING = Verdict([], Finish.NOT_YET)
 TAG = b" of tenant "
@@ -49,7 +49,7 @@ class PendingSlice:
 
     tenant: Tenant
     forgotten: list[bytes]
-    rows: list[Row]
+    rows: list[JobRow]
     verdicts: list[Verdict]
     taken: int = 0  # rows
     running: int = 0  # batches

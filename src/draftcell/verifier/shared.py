@@ -18,7 +18,7 @@ from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Batches
 from draftcell.protocol.phone import Request
 from draftcell.sessions.session import TOKEN_BYTES
-from draftcell.verifier.messages import Row, Slice, WorkerDemand, WorkerTerms
+from draftcell.verifier.messages import JobRow, Slice, WorkerDemand, WorkerTerms
 
 REVIEW_EVERY_S = 0.05
 MOST_REQUESTS = 8 * MAX_SEATS  # that the owner keeps for a verifier with no cache, which need not be told to forget
@@ -112,7 +112,7 @@ class SharedVerifier:
             parents = None if job.parents is CHAIN else list(job.parents)
             shared = not job.check and self.prefill.cache.is_shared(job.session)
             rows.append(
-                Row(job.session, request, reply, job.draft, parents, job.cached, job.prefill, job.check, shared)
+                JobRow(job.session, request, reply, job.draft, parents, job.cached, job.prefill, job.check, shared)
             )
         self._waiting.append((self._clock.time() - max(self.invited_at - self._ended_at, 0.0), done))
         self._send(rows)
@@ -161,7 +161,7 @@ class SharedVerifier:
             cache.limit = max(terms.room, min(cache.limit, self.prefill.budget.least_limit))
             cache.trim(self._clock.time())
 
-    def _send(self, rows: list[Row]) -> None:
+    def _send(self, rows: list[JobRow]) -> None:
         forgotten, self._forgotten = self._forgotten, []
         self._port.submit(Slice(forgotten, rows))
 

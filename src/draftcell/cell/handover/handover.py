@@ -200,7 +200,7 @@ class Handover:
         planned = not forced or (reason in (SWAMPED, UNSHAPED) and not lag_s)
         unhealthy = lag_s > 0 or not context.condition().healthy
         step = self._context.cell, self._primary.epoch, successor.follower.sync
-        request = peer.Handover(*step, reason, unhealthy, lag_s, cooldown_s, forced or cooling)
+        request = peer.HandoverRequest(*step, reason, unhealthy, lag_s, cooldown_s, forced or cooling)
         request.hosts = self._hosts() if planned else {}
         context.send(successor.name, request)
         self.reason, self.asked = reason, successor.name * planned

@@ -23,7 +23,7 @@ from draftcell.models.base import NO_LIMIT, Job, Verdict
 from draftcell.pool.copies import LEAVE_WITHIN_S
 from draftcell.pool.forecast import LEG_S, LONGEST_RUN_S
 from draftcell.ports import Clock
-from draftcell.protocol.engines import Engine
+from draftcell.protocol.engines import EngineProfile
 from draftcell.protocol.lending import Borrow, Lent, Prefilled, Rank, Stock, Warm
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import PeerMessage
@@ -52,7 +52,7 @@ class Lender:
         self.sequences = 0  # verified for others
         self.texts = GuestTexts(prefill)
         self.offers = offers
-        self.engine, offers.engine = Engine(prefill.engine), prefill.engine
+        self.engine, offers.engine = EngineProfile(prefill.engine), prefill.engine
         self._prefill = prefill
         self._cost = cost
         self._clock = clock

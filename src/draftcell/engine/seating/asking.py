@@ -14,7 +14,7 @@ from draftcell.engine.seating.resuming import Resuming
 from draftcell.engine.seating.usher import Usher
 from draftcell.engine.seating.vetting import Vetting, unfit
 from draftcell.models.base import UNVETTED
-from draftcell.protocol.engines import Engine
+from draftcell.protocol.engines import EngineProfile
 from draftcell.protocol.peer import Departure, Fetched, Head
 from draftcell.protocol.phone import (
     Ask,
@@ -172,7 +172,7 @@ class Asking(Clerk):
         self._usher.seat(connection, resume, session, now, new=True)
 
     def _against_the_rules(
-        self, connection: PhoneConnection, ask: Ask, request: Request, engine: Engine, now: float
+        self, connection: PhoneConnection, ask: Ask, request: Request, engine: EngineProfile, now: float
     ) -> bool:
         """True if the operator's rules keep it from opening a session. It has then been told, or put aside."""
         put_aside = partial(self._vetting.put_aside, connection, ask, request)

@@ -10,7 +10,7 @@ from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import PHONE_TRIP_S
 from draftcell.engine.seating.desk import Clerk, Desk
 from draftcell.engine.seating.seat import STARTING, Seat
-from draftcell.protocol.engines import Engine
+from draftcell.protocol.engines import EngineProfile
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
 from draftcell.protocol.phone import (
     Error,
@@ -30,7 +30,7 @@ class Usher(Clerk):
         self._starts = desk.starts
         self._answers = answers
 
-    def at_the_door(self, connection: PhoneConnection, engine: Engine | None, now: float) -> Refusal | None:
+    def at_the_door(self, connection: PhoneConnection, engine: EngineProfile | None, now: float) -> Refusal | None:
         """Put a new request to the door's test. It needs no vetting, no forecast and no write."""
         seat, closed = self._seats.by_phone.get(connection.phone), None
         if seat is None and self._seats.table.stuck_s(now):

@@ -7,12 +7,12 @@ from functools import partial
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.pending import Requests
 from draftcell.models.base import NO_LIMIT, Verifier
-from draftcell.protocol.engines import Engine
+from draftcell.protocol.engines import EngineProfile
 from draftcell.protocol.phone import Ask, Request
 from draftcell.protocol.requests import TOO_LONG, objection, unobeyed
 
 
-def unfit(verifier: Verifier, engine: Engine, request: Request) -> str:
+def unfit(verifier: Verifier, engine: EngineProfile, request: Request) -> str:
     """Why that engine cannot answer the request, which may have been vetted while another was chosen."""
     if engine.context_tokens < NO_LIMIT:
         tokens = sum(part.tokens for part in verifier.parts(b"", request.laid_out()))
@@ -29,7 +29,7 @@ class Vetting:
         self._verifier = verifier
         self._finished: deque[tuple[PhoneConnection, Ask, Request, str, float]] = deque()
 
-    def start(self, connection: PhoneConnection, ask: Ask, request: Request, engine: Engine | None) -> None:
+    def start(self, connection: PhoneConnection, ask: Ask, request: Request, engine: EngineProfile | None) -> None:
         def done(reason: str, seconds: float) -> None:
             connection.account.vetting = False
             self._finished.append((connection, ask, request, reason, seconds))

@@ -12,13 +12,13 @@ from draftcell.gateway.messages import (
     AllowedTools,
     Function,
     FunctionTool,
-    Message,
+    MessageBody,
     NamedSchema,
     NamedTool,
     ResponseFormat,
     Strict,
 )
-from draftcell.gateway.responses.items import Reference, Said, Turn, messages_of, tidied
+from draftcell.gateway.responses.items import MessageItem, Reference, Turn, messages_of, tidied
 from draftcell.gateway.responses.memory import Conversation
 from draftcell.models.written import ToolChoice
 from draftcell.protocol.requests import TOO_LONG
@@ -93,7 +93,7 @@ class ResponseBody(Common, kw_only=True):
         """The whole conversation. Instructions are no part of it, since each request gives its own."""
         earlier = self.previous_response_id
         turns, recalled = ([], 0) if earlier is None else conversation.recall(earlier, "previous_response_id")
-        for item in [Said("user", self.input)] if isinstance(self.input, str) else self.input:
+        for item in [MessageItem("user", self.input)] if isinstance(self.input, str) else self.input:
             more, size = conversation.recall(item.id, "input") if isinstance(item, Reference) else ([item], 0)
             turns += more
             if (recalled := recalled + size) > MAX_BODY_BYTES:
@@ -101,7 +101,7 @@ class ResponseBody(Common, kw_only=True):
         return turns
 
     def chat(self, history: list[Turn]) -> ChatBody:
-        opening, shape, choice = [Message("system", self.instructions or "")], self.text.format, self.tool_choice
+        opening, shape, choice = [MessageBody("system", self.instructions or "")], self.text.format, self.tool_choice
         if not (messages := opening * bool(self.instructions) + messages_of(history)):
             raise bad_field("input", "input must have a message")
         return ChatBody(

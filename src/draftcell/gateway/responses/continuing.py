@@ -13,24 +13,24 @@ from aiohttp import web
 
 from draftcell.client import Client, RequestError
 from draftcell.client.api import Saved
-from draftcell.gateway.answers import Reading, Source
+from draftcell.gateway.answers import ReplyReading, Source
 from draftcell.gateway.bodies import Body, StreamOptions
 from draftcell.gateway.errors import ApiError, bad_field
-from draftcell.gateway.metrics import Call
+from draftcell.gateway.metrics import MeteredRequest
 from draftcell.gateway.responses.answer import Response
 from draftcell.gateway.responses.bookmark import Bookmark
 from draftcell.gateway.responses.memory import IN_PATH, Conversation
-from draftcell.gateway.stations import Model
+from draftcell.gateway.stations import CellModel
 
 
-class Query(msgspec.Struct):
+class ContinueQuery(msgspec.Struct):
     starting_after: int = -1
     include_obfuscation: bool = False
 
 
 class Continuation(NamedTuple):
     bookmark: Bookmark
-    query: Query
+    query: ContinueQuery
 
     @classmethod
     def asked_by(cls, http: web.Request) -> Self:
@@ -39,17 +39,19 @@ class Continuation(NamedTuple):
         if bookmark.has_stops:
             raise bad_field("stream", "stream is not supported for a response that had stop strings")
         try:
-            return cls(bookmark, msgspec.convert(dict(http.query), Query, strict=False))
+            return cls(bookmark, msgspec.convert(dict(http.query), ContinueQuery, strict=False))
         except msgspec.ValidationError as error:
             raise bad_field(None, str(error).replace("`$.", "`")) from None
 
-    def model_among(self, models: list[Model]) -> Model | None:
+    def model_among(self, models: list[CellModel]) -> CellModel | None:
         """The one that gave the response, whose tokenizer can read it."""
         wording = self.bookmark.wording
         fitting = (each for each in models if each.wording.template == wording.template and each.wording.fits(wording))
         return next(fitting, None)
 
-    async def resume(self, client: Client, model: Model, conversation: Conversation, call: Call) -> Response:
+    async def resume(
+        self, client: Client, model: CellModel, conversation: Conversation, call: MeteredRequest
+    ) -> Response:
         """The response, once the cell has admitted its session. The caller must cancel the reply in `call`.
 
         Only the gateway at which it broke off knows its request. That one echoes it, and stores the whole response.
@@ -67,14 +69,14 @@ class Continuation(NamedTuple):
         await conversation.admitted(client, reply)
         options = StreamOptions(include_obfuscation=self.query.include_obfuscation)
         body = Body(include_reasoning=bookmark.include_reasoning, stream_options=options)
-        reading = Reading(reply, bookmark.chat(model.text), repeatable=True)
+        reading = ReplyReading(reply, bookmark.chat(model.text), repeatable=True)
         source = Source(reading, _no_others(), body, model.name, bookmark.prompt_tokens, call.began, bookmark)
         echo, history = (opening.echo, opening.history) if opening else ({}, [])
         return Response(echo, history, conversation, source, self.query.starting_after)
 
 
-async def _no_others() -> AsyncIterator[Reading]:
-    others: list[Reading] = []
+async def _no_others() -> AsyncIterator[ReplyReading]:
+    others: list[ReplyReading] = []
     for reading in others:
         yield reading
 

@@ -5,10 +5,10 @@ from typing import Any, Literal
 from msgspec import field
 
 from draftcell.gateway.errors import bad_field
-from draftcell.gateway.messages import Call, CalledFunction, Message, Name, Strict, is_json, without_blanks
+from draftcell.gateway.messages import CalledFunction, ChatToolCall, MessageBody, Name, Strict, is_json, without_blanks
 
 
-class Part(Strict):
+class ItemPart(Strict):
     type: Literal["input_text", "output_text", "reasoning_text", "summary_text"]
     text: str
     annotations: Any = None  # the model is shown none of these
@@ -22,9 +22,9 @@ class Item(Strict, kw_only=True, tag_field="type"):
     status: str = ""
 
 
-class Said(Item, tag="message"):
+class MessageItem(Item, tag="message"):
     role: Literal["system", "developer", "user", "assistant"]
-    content: str | list[Part]
+    content: str | list[ItemPart]
     phase: str = ""
 
 
@@ -40,14 +40,14 @@ class Called(Item, tag="function_call"):
 
 
 class Thought(Item, tag="reasoning"):
-    content: str | list[Part] = ""
-    summary: list[Part] = field(default_factory=list)  # the model is shown neither of these
+    content: str | list[ItemPart] = ""
+    summary: list[ItemPart] = field(default_factory=list)  # the model is shown neither of these
     encrypted_content: str = ""
 
 
 class Returned(Item, tag="function_call_output"):
     call_id: str
-    output: str | list[Part] = ""
+    output: str | list[ItemPart] = ""
     name: str = ""
 
 
@@ -55,7 +55,7 @@ class Reference(Item, tag="item_reference"):
     pass
 
 
-Turn = Said | Called | Returned | Thought
+Turn = MessageItem | Called | Returned | Thought
 
 
 def tidied(item: object) -> object:
@@ -65,12 +65,12 @@ def tidied(item: object) -> object:
     return item
 
 
-def messages_of(turns: list[Turn]) -> list[Message]:
+def messages_of(turns: list[Turn]) -> list[MessageBody]:
     """An assistant's thinking, its text and its calls are items of their own, and make one message.
 
     A call that was cut short cannot be made, so it needs no output. It is left out if it has none.
     """
-    messages: list[Message] = []
+    messages: list[MessageBody] = []
     unanswered: set[str] = set()
     returned = {turn.call_id for turn in turns if isinstance(turn, Returned)}
     for turn in turns:
@@ -78,32 +78,32 @@ def messages_of(turns: list[Turn]) -> list[Message]:
             if turn.call_id not in unanswered:
                 raise bad_field("input", f"input has an output for {turn.call_id}, but no function_call awaits it")
             unanswered.remove(turn.call_id)
-            messages.append(Message("tool", _text(turn.output), tool_call_id=turn.call_id))
+            messages.append(MessageBody("tool", _text(turn.output), tool_call_id=turn.call_id))
             continue
-        by_the_model = not isinstance(turn, Said) or turn.role == "assistant"
+        by_the_model = not isinstance(turn, MessageItem) or turn.role == "assistant"
         if unanswered and not (by_the_model and messages[-1].role == "assistant"):
             break
         if not (by_the_model and messages and _goes_on(messages[-1], turn)):
-            messages.append(Message(turn.role if isinstance(turn, Said) else "assistant", ""))
+            messages.append(MessageBody(turn.role if isinstance(turn, MessageItem) else "assistant", ""))
         message = messages[-1]
         if isinstance(turn, Thought):
             message.reasoning += _text(turn.content)
-        elif isinstance(turn, Said):
+        elif isinstance(turn, MessageItem):
             message.content = f"{message.content}{_text(turn.content)}"
         elif turn.call_id in returned or not turn.cut:
-            message.tool_calls.append(Call(turn.call_id, CalledFunction(turn.name, turn.arguments)))
+            message.tool_calls.append(ChatToolCall(turn.call_id, CalledFunction(turn.name, turn.arguments)))
             unanswered.add(turn.call_id)
     if unanswered:
         raise bad_field("input", f"input needs a function_call_output after the call {min(unanswered)}")
     return messages
 
 
-def _goes_on(message: Message, turn: Said | Called | Thought) -> bool:
+def _goes_on(message: MessageBody, turn: MessageItem | Called | Thought) -> bool:
     """Whether an item of the model's belongs to that message, and does not begin the next."""
     if message.role != "assistant":
         return False
     return isinstance(turn, Called) or bool(message.tool_calls) or not message.content
 
 
-def _text(content: str | list[Part]) -> str:
+def _text(content: str | list[ItemPart]) -> str:
     return content if isinstance(content, str) else "\n".join(part.text for part in content)

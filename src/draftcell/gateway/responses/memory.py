@@ -37,7 +37,7 @@ ENTRY_BYTES = 600  # for a key and its notes
 IN_PATH = "response_id"
 
 
-class Origin(NamedTuple):
+class EntryOrigin(NamedTuple):
     """A session that had some of an entry's text."""
 
     phone: Client
@@ -62,10 +62,10 @@ class SealedError(Exception):
     """A phone lacks its key. Recall again after `confirm`."""
 
 
-class Entry(NamedTuple):
+class MemoryEntry(NamedTuple):
     data: bytes
     at: float
-    origins: frozenset[Origin]
+    origins: frozenset[EntryOrigin]
     owned: tuple[str, ...] = ()  # the keys of other entries that are deleted with it
 
     def lives(self, answers: Mapping[Client, Kept]) -> bool:
@@ -74,14 +74,14 @@ class Entry(NamedTuple):
         return age_s < KEPT_S and all(answers[phone].spares(named, age_s, marks) for phone, named, marks in answered)
 
 
-class Memory:
+class ResponseMemory:
     """Only the loop may keep or forget. Any thread may look."""
 
     def __init__(self) -> None:
-        self.entries: OrderedDict[str, Entry] = OrderedDict()
+        self.entries: OrderedDict[str, MemoryEntry] = OrderedDict()
         self._bytes = 0
 
-    def keep(self, key: str, entry: Entry) -> None:
+    def keep(self, key: str, entry: MemoryEntry) -> None:
         if key in self.entries:  # a rider's ids follow from her session, which she may read twice
             self._forget(key)
         self.entries[key] = entry
@@ -132,13 +132,13 @@ class Memory:
 class Conversation:
     """One request's use of the memory. What it keeps has the origins of all that it has recalled."""
 
-    def __init__(self, memory: Memory, caller: bytes) -> None:
+    def __init__(self, memory: ResponseMemory, caller: bytes) -> None:
         """An id means nothing to any other `caller`."""
         self._caller = caller.hex()
         self.stored = False  # its response is to be kept
-        self._keys: dict[Origin, bytes | None] = {}
+        self._keys: dict[EntryOrigin, bytes | None] = {}
         self._memory = memory
-        self._recalled: dict[tuple[str, str], Entry] = {}
+        self._recalled: dict[tuple[str, str], MemoryEntry] = {}
         self._answers: dict[Client, Kept] = {}
 
     @property
@@ -194,7 +194,7 @@ class Conversation:
         except InvalidTag:  # a phone has another name or fleet by now, so it would hear of no erasure of this
             raise _not_held(key, field) from None
 
-    def _cipher(self, origins: Iterable[Origin]) -> AESGCM | None:
+    def _cipher(self, origins: Iterable[EntryOrigin]) -> AESGCM | None:
         """The request keeps each key that it has once had, since it has the text anyway."""
         keys = {origin: origin.phone.key_for(origin.erasures) for origin in origins}
         keys |= {origin: key for origin in keys if (key := self._keys.get(origin)) is not None}
@@ -203,7 +203,7 @@ class Conversation:
         return AESGCM(sha256(b"".join(held)).digest()) if len(held) == len(keys) else None
 
     async def admitted(self, phone: Client, reply: Reply) -> None:
-        origin = Origin(phone, reply.erasures, reply.marks)
+        origin = EntryOrigin(phone, reply.erasures, reply.marks)
         if self.stored and self._cipher([origin]) is None:
             await phone.forget_erased()
             self._cipher([origin])
@@ -241,11 +241,11 @@ class Conversation:
         origins, nonce = frozenset(self._keys), os.urandom(NONCE_BYTES)
         if (cipher := self._cipher(origins)) is not None:
             sealed = nonce + cipher.encrypt(nonce, msgspec.json.encode(value), None)
-            self._memory.keep(key, Entry(sealed, time.monotonic(), origins, owned))
+            self._memory.keep(key, MemoryEntry(sealed, time.monotonic(), origins, owned))
 
 
 async def _enquire(
-    phones: set[Client], origins: Iterable[Origin], answers: dict[Client, Kept], gap_s: float = 0.0
+    phones: set[Client], origins: Iterable[EntryOrigin], answers: dict[Client, Kept], gap_s: float = 0.0
 ) -> None:
     """It raises only once every phone has ended. A rider who is revoked can hear of no erasure, so counts as erased."""
     users = defaultdict[Client, set[bytes]](set)

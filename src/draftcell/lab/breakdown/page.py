@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from draftcell.lab.breakdown import processes, verifiers
-from draftcell.lab.breakdown.requests import Requests
+from draftcell.lab.breakdown.requests import RequestPhases
 from draftcell.lab.breakdown.trace import Trace
 from draftcell.lab.report.report import Report
 
@@ -25,7 +25,7 @@ Cores used are over the whole run."""
 def paragraphs(trace: Trace, report: Report) -> Iterator[str]:
     yield _headline(trace, report)
     yield from ("### The limit", verifiers.limit(trace), LIMIT)
-    requests = Requests(trace)
+    requests = RequestPhases(trace)
     if requests.counted:
         yield from ("### Requests", requests.phases(), PHASES)
         yield from ("### Why the slowest were slowest", requests.slowest(), CAUSES)

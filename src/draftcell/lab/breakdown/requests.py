@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from math import ceil, inf
 
 from draftcell.lab.breakdown.markdown import quantile, spread, table
-from draftcell.lab.breakdown.trace import Request, Trace
+from draftcell.lab.breakdown.trace import Trace, TracedRequest
 from draftcell.lab.check.replies import TOKEN_BYTES
 from draftcell.lab.check.waits import RESUME_WITHIN_S
 from draftcell.lab.report.on_time import TIME_TO_ANSWER_S
@@ -16,22 +16,22 @@ from draftcell.lab.shaper.uplink import MOST_WITHOUT_SHARE
 PARTS = (0.5, 0.9, 0.99, 1)
 SLOWEST = 0.01
 
-Measure = Callable[[Request], float]
+Measure = Callable[[TracedRequest], float]
 
 
 def _between(start_s: float, end_s: float) -> float:
     return inf if end_s == inf else end_s - start_s
 
 
-def _to_first_token_s(request: Request) -> float:
+def _to_first_token_s(request: TracedRequest) -> float:
     return _between(request.asked_s, request.first_token_s)
 
 
-def _pace_s(request: Request) -> float:
+def _pace_s(request: TracedRequest) -> float:
     return (request.ended_s - request.first_token_s) / max(request.reply.length - 1, 1)
 
 
-class Requests:
+class RequestPhases:
     """Those that were made from the warm-up until 10 s before the end."""
 
     def __init__(self, trace: Trace) -> None:
@@ -48,7 +48,7 @@ class Requests:
         """Only a verifier with a cache lists its jobs, and without those the wait for a first token has no parts."""
         everyone = self.counted
         traced = [each for each in everyone if max(each.made_s, each.first_token_s) < inf]
-        rows: list[tuple[str, Sequence[Request], Measure]] = [
+        rows: list[tuple[str, Sequence[TracedRequest], Measure]] = [
             ("Ask to admission", everyone, lambda each: _between(each.asked_s, each.admitted_s)),
             ("**Ask to first token**", everyone, _to_first_token_s),
             ("... until a verifier begins it", traced, lambda each: each.begun_s - each.asked_s),
@@ -71,7 +71,7 @@ class Requests:
             "Reply, in tokens": lambda each: each.reply.length,
             "Channel": lambda each: round(self._phones[each.reply.phone].channel, 2),
         }
-        facts: dict[str, Callable[[Request], bool]] = {
+        facts: dict[str, Callable[[TracedRequest], bool]] = {
             "Were refused": lambda each: each.refusals > 0,
             "Met a fault, or the 5 s after it": self._met_fault,
         }
@@ -85,7 +85,7 @@ class Requests:
             rows.append([f"Mostly {cause}", *(f"{found[cause] / found.total():.0%}" for found in causes)])
         return table(["", "All, to the first token", "Slowest 1% to the first token", "Slowest 1% to the last"], rows)
 
-    def _main_cause(self, request: Request, whole: bool) -> str:
+    def _main_cause(self, request: TracedRequest, whole: bool) -> str:
         """What took the largest part of its time to the first token, or of its `whole` time."""
         if request.first_token_s == inf:
             return "refusals" if request.refusals else "no answer at all"
@@ -106,22 +106,22 @@ class Requests:
             parts_s["a slower pace than is typical"] = self._end_s(request) - request.first_token_s - usual_s
         return max(parts_s, key=parts_s.__getitem__)
 
-    def _end_s(self, request: Request) -> float:
+    def _end_s(self, request: TracedRequest) -> float:
         return min(request.ended_s, self._trace.left_s.get(request.reply.phone, inf), self._scenario.duration_s)
 
-    def _to_end_s(self, request: Request) -> float:
+    def _to_end_s(self, request: TracedRequest) -> float:
         return self._end_s(request) - request.asked_s
 
-    def _met_fault(self, request: Request) -> bool:
+    def _met_fault(self, request: TracedRequest) -> bool:
         faults_s = (each.fault.t for each in self._trace.recoveries)
         return any(request.asked_s <= t + RESUME_WITHIN_S and t <= self._end_s(request) for t in faults_s)
 
-    def _radio_s(self, request: Request, share: float) -> float:
+    def _radio_s(self, request: TracedRequest, share: float) -> float:
         """The time to send its prompt with that part of the uplink."""
         channel = self._phones[request.reply.phone].channel
         bytes_s = share * self._scenario.uplink.capacity_mbit_s * 1e6 / 8 * channel
         return TOKEN_BYTES * request.reply.prompt_tokens / bytes_s
 
-    def _least_s(self, request: Request, tokens: int) -> float:
+    def _least_s(self, request: TracedRequest, tokens: int) -> float:
         verifier_s = min(alone_s(costs, request.reply.prompt_tokens, tokens) for costs in self._costs)
         return self._phones[request.reply.phone].round_trip_ms / 1000 + self._radio_s(request, 1) + verifier_s

@@ -7,17 +7,17 @@ from math import inf
 from msgspec import Struct, field
 
 from draftcell.lab.check import events
-from draftcell.lab.check.replies import Reply, count_ack, open_reply
+from draftcell.lab.check.replies import CheckedReply, count_ack, open_reply
 from draftcell.lab.check.waits import IN_FLIGHT_S
 from draftcell.lab.scenario.spec import NOT_OF_SERVERS, Scenario, VerifierSpec
 
 USES = ("prefill", "decoding", "drafts", "fixed cost")
 
 
-class Request(Struct, gc=False):
+class TracedRequest(Struct, gc=False):
     """Each time is on the run's clock, and infinite if it never came."""
 
-    reply: Reply
+    reply: CheckedReply
     refusals: int = 0
     admitted_s: float = inf
     begun_s: float = inf  # by a verifier
@@ -44,7 +44,7 @@ class Period(Struct):
 
 
 class Recovery(Struct):
-    fault: events.Fault
+    fault: events.FaultEvent
     struck: set[int]  # the verifiers among its servers
     waiting: set[str]  # replies that it interrupted, until their next token
     homeless: set[str]  # those that were on its verifiers, until another batch checks them
@@ -58,7 +58,7 @@ class Trace:
     def __init__(self, scenario: Scenario, history: Iterable[events.Event]) -> None:
         self.scenario = scenario
         self.verifiers = scenario.present_verifiers
-        self.requests: dict[str, Request] = {}
+        self.requests: dict[str, TracedRequest] = {}
         self.periods = [Period(scenario.warmup_s, set())]
         self.recoveries: list[Recovery] = []
         self.last_batch_s: dict[int, float] = {}
@@ -72,29 +72,29 @@ class Trace:
 
     def _add(self, event: events.Event) -> None:
         match event:
-            case events.Ack():
+            case events.AckEvent():
                 self._ack(event)
-            case events.Batch():
+            case events.BatchEvent():
                 self._charge(event)
                 for job in event.jobs or ():
                     self._job(event, job)
-            case events.Ask():
-                self.requests[event.session] = Request(open_reply(event, self.scenario, {}))
-            case events.Admit():
+            case events.AskEvent():
+                self.requests[event.session] = TracedRequest(open_reply(event, self.scenario, {}))
+            case events.AdmitEvent():
                 request = self.requests[event.session]
                 request.admitted_s = min(request.admitted_s, event.t)
                 self._running[event.phone].add(event.session)
-            case events.Refuse():
+            case events.RefuseEvent():
                 self.requests[event.session].refusals += 1
-            case events.Leave():
+            case events.LeaveEvent():
                 self._running.pop(event.phone, None)
                 self.left_s[event.phone] = event.t
-            case events.Fault():
+            case events.FaultEvent():
                 self._fault(event)
-            case events.Repair():
+            case events.RepairEvent():
                 self._repair(event)
 
-    def _ack(self, ack: events.Ack) -> None:
+    def _ack(self, ack: events.AckEvent) -> None:
         request = self.requests[ack.session]
         if not count_ack(request.reply, ack):
             return
@@ -111,7 +111,7 @@ class Trace:
             elif request.ended_s < inf:
                 recovery.waiting.remove(ack.session)  # its last tokens were already on their way
 
-    def _charge(self, batch: events.Batch) -> None:
+    def _charge(self, batch: events.BatchEvent) -> None:
         """The batch's measured time is divided among its uses in the proportions of the stand-in's costs."""
         took_s = batch.end - batch.t
         self.spent_s += took_s
@@ -126,7 +126,7 @@ class Trace:
         period.batches += 1
         period.sequences += batch.sequences
 
-    def _job(self, batch: events.Batch, job: events.BatchJob) -> None:
+    def _job(self, batch: events.BatchEvent, job: events.BatchJob) -> None:
         if (request := self.requests.get(job.name)) is None:
             return  # a prefix
         request.begun_s = min(request.begun_s, batch.t)
@@ -141,7 +141,7 @@ class Trace:
             if batch.t > recovery.repaired_s and batch.server in recovery.struck:
                 recovery.back_s.setdefault(batch.server, batch.end)
 
-    def _fault(self, fault: events.Fault) -> None:
+    def _fault(self, fault: events.FaultEvent) -> None:
         of_servers = fault.kind not in NOT_OF_SERVERS
         struck = {server for server in self.verifiers if of_servers and fault.befalls(server)}
         running = [self.requests[session] for sessions in self._running.values() for session in sessions]
@@ -150,7 +150,7 @@ class Trace:
         self.recoveries.append(Recovery(fault, struck, homeless | led, homeless))
         self._begin_period(fault.t)
 
-    def _repair(self, repair: events.Repair) -> None:
+    def _repair(self, repair: events.RepairEvent) -> None:
         for recovery in self.recoveries:
             if recovery.repaired_s == inf and _place(recovery.fault) == _place(repair):
                 recovery.repaired_s = repair.t
@@ -171,7 +171,7 @@ def _place(change: events.Change) -> object:
     return change.kind, change.cell, change.server, change.servers
 
 
-def _costs_ms(batch: events.Batch, verifier: VerifierSpec) -> tuple[float, float, float, float]:
+def _costs_ms(batch: events.BatchEvent, verifier: VerifierSpec) -> tuple[float, float, float, float]:
     """In the order of `USES`. A sequence that is only prefilled takes a place, which counts as prefill."""
     turn_ms = verifier.per_sequence_ms + verifier.per_token_ms
     only_prefilled = sum(job.position is None for job in batch.jobs or ())

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Mapping
 from math import inf, sqrt
 
-from draftcell.lab.check.events import Batch, BatchJob
+from draftcell.lab.check.events import BatchEvent, BatchJob
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.scenario.spec import VerifierSpec
 from draftcell.sessions.texts import DIGEST_CHARS
@@ -15,7 +15,7 @@ CLOCK_RATE, OVERLAP_S = 1.02, 0.2  # a successor's first batch may come before a
 JITTER_DEVIATIONS = 6  # by which the mean of the draws may fall short
 
 
-class Batches:
+class BatchRules:
     """Yield is added up over the fleet, since a lender's or an heir's batches serve several cells."""
 
     def __init__(self, verdicts: Verdicts, models: Mapping[int, VerifierSpec], clock_slack_s: float) -> None:
@@ -30,7 +30,7 @@ class Batches:
         self._checking_s = self._checked_until_s = 0.0
         self.most_tokens = 0
 
-    def add(self, batch: Batch) -> None:
+    def add(self, batch: BatchEvent) -> None:
         model, name = self._models[batch.server], f"a batch on server {batch.server}"
         tokens = batch.sequences + batch.drafted
         prefilled = batch.prefilled
@@ -54,7 +54,7 @@ class Batches:
         heapq.heappush(self._running, (batch.end, tokens))
         self.most_tokens += tokens
 
-    def at_home(self, batch: Batch, homes: int) -> None:
+    def at_home(self, batch: BatchEvent, homes: int) -> None:
         """With no lending, and before any cell has moved, only the cells' homes can have spent time on checks."""
         if batch.t >= 0 and (batch.jobs is None or any(job.position is not None for job in batch.jobs)):
             self._checking_s += batch.end - batch.t - ROUNDING_S
@@ -86,7 +86,7 @@ class Batches:
             self._unspent = max(self._unspent - tokens, 0)
 
 
-def _mismatch(batch: Batch, jobs: list[BatchJob]) -> str:
+def _mismatch(batch: BatchEvent, jobs: list[BatchJob]) -> str:
     checked = [job for job in jobs if job.position is not None]
     # A notice goes by its digest, and is prefilled again after another prefix, or for a rider who brings it along.
     names = [job.name for job in jobs if job.position is not None or len(job.name) != DIGEST_CHARS]

@@ -8,8 +8,8 @@ from collections import defaultdict
 from collections.abc import Mapping
 from itertools import accumulate
 
-from draftcell.lab.check.events import KILLS, Batch, Fault, Prefix, Repair
-from draftcell.lab.check.replies import Reply, text_tokens
+from draftcell.lab.check.events import KILLS, BatchEvent, FaultEvent, PrefixEvent, RepairEvent
+from draftcell.lab.check.replies import CheckedReply, text_tokens
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.scenario.spec import VerifierSpec
 
@@ -31,7 +31,7 @@ class _Text:
         return self.known + sum(tokens for _, tokens in self.prefills)
 
 
-class _Process:
+class _VerifierCache:
     """One verifier's cache, from its start."""
 
     def __init__(self) -> None:
@@ -55,24 +55,26 @@ class _Process:
 class Caches:
     """Owns what each verifier process could hold, and the prefixes and notices that the history has declared."""
 
-    def __init__(self, verdicts: Verdicts, models: Mapping[int, VerifierSpec], replies: Mapping[str, Reply]) -> None:
+    def __init__(
+        self, verdicts: Verdicts, models: Mapping[int, VerifierSpec], replies: Mapping[str, CheckedReply]
+    ) -> None:
         self.prefixes: dict[str, str] = {}
         self._verdicts = verdicts
         self._models = models
         self._replies = replies
-        self._processes: defaultdict[int, _Process] = defaultdict(_Process)
+        self._processes: defaultdict[int, _VerifierCache] = defaultdict(_VerifierCache)
         self._killed_s: dict[int, float] = {}
         self.produced: dict[str, int] = {}  # by session, the longest reply that any batch has reached
 
-    def prefix(self, prefix: Prefix) -> None:
+    def prefix(self, prefix: PrefixEvent) -> None:
         self.prefixes[prefix.name] = prefix.text
 
-    def fault(self, fault: Fault) -> None:
+    def fault(self, fault: FaultEvent) -> None:
         if fault.kind in KILLS:
             servers = [server for server in self._processes if fault.befalls(server)]
             self._killed_s |= dict.fromkeys(servers, fault.t)
 
-    def repair(self, repair: Repair) -> None:
+    def repair(self, repair: RepairEvent) -> None:
         for server, killed_s in list(self._killed_s.items()):
             if repair.kind in KILLS and repair.befalls(server):
                 del self._killed_s[server]
@@ -80,7 +82,7 @@ class Caches:
                 if self._processes[server].batches[-1][0] <= killed_s + DIES_WITHIN_S:
                     self._check_size(server, self._processes.pop(server))
 
-    def add(self, batch: Batch) -> None:
+    def add(self, batch: BatchEvent) -> None:
         if batch.jobs is None or batch.cached is None:
             self._broken(batch, "does not list its jobs and its cache")
             return
@@ -126,12 +128,12 @@ class Caches:
             if max(reply.shown, reply.stored or 0) > self.produced.get(session, 0):
                 self._verdicts.broken("bench", t, f"{reply} has tokens that none of its checks yielded")
 
-    def _check_size(self, server: int, process: _Process) -> None:
+    def _check_size(self, server: int, process: _VerifierCache) -> None:
         for (t, cached), kept in zip(process.batches, accumulate(process.relied_on), strict=True):
             if kept > cached:
                 what = f"server {server} said that it held {cached} tokens, but went on to use {kept} of them"
                 self._verdicts.broken("bench", t, what)
                 return
 
-    def _broken(self, batch: Batch, what: str) -> None:
+    def _broken(self, batch: BatchEvent, what: str) -> None:
         self._verdicts.broken("bench", batch.t, f"a batch on server {batch.server} {what}")

@@ -8,14 +8,14 @@ from pathlib import Path
 
 from draftcell.lab.check import events
 from draftcell.lab.check.audits import audit_caches, audit_tokens
-from draftcell.lab.check.batches import Batches
+from draftcell.lab.check.batches import BatchRules
 from draftcell.lab.check.caches import Caches
 from draftcell.lab.check.darkness import FirstWait, dark_spells
 from draftcell.lab.check.models import Models
 from draftcell.lab.check.notices import Notices
 from draftcell.lab.check.primaries import Primaries
 from draftcell.lab.check.refusals import Refusals
-from draftcell.lab.check.replies import Reply, check_ack, check_saved, check_stored, count_ack, open_reply
+from draftcell.lab.check.replies import CheckedReply, check_ack, check_saved, check_stored, count_ack, open_reply
 from draftcell.lab.check.shares import ShareTables
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.check.waits import RESUME_WITHIN_S, Waits
@@ -44,12 +44,12 @@ class Checker:
         self.verdicts = Verdicts()
         self.waits = Waits(self.verdicts, scenario, policy in BASELINES, clock_slack_s, waits_from_s)
         self.tally = Tally(scenario)
-        self.replies: dict[str, Reply] = {}
+        self.replies: dict[str, CheckedReply] = {}
         self._served_cells: set[int] = set()
         self._refusals = Refusals(scenario)
-        self.loads: list[events.Load] = []
+        self.loads: list[events.LoadEvent] = []
         self._shares = ShareTables(self.verdicts, self.waits, clock_slack_s)
-        self._batches = Batches(self.verdicts, scenario.verifiers, clock_slack_s)
+        self._batches = BatchRules(self.verdicts, scenario.verifiers, clock_slack_s)
         self._cells = len(scenario.cells)
         self._homes = len({scenario.homes[cell] for cell in scenario.cells})
         self._has_cache = scenario.verifier.prefill_token_ms > 0
@@ -57,14 +57,14 @@ class Checker:
         self._notices = Notices(self.verdicts, scenario, waits_from_s)
         lend = scenario.lend or any(station.verifier.absent for station in scenario.stations)
         self._primaries = Primaries(self.verdicts, self.waits, lend, self.replies)
-        self._waiting: dict[int, Reply] = {}  # by phone, the admitted reply that has not ended
-        self._latest: dict[int, Reply] = {}  # by phone
+        self._waiting: dict[int, CheckedReply] = {}  # by phone, the admitted reply that has not ended
+        self._latest: dict[int, CheckedReply] = {}  # by phone
         self._reads_s: defaultdict[int, list[float]] = defaultdict(list)  # by cell
         self._models = Models(scenario.seed)
         self._seeds: set[int] = set()
         self._now_s = -inf
         self._audited = False
-        self._stated: set[events.Text] = set()
+        self._stated: set[events.BatchText] = set()
 
     def judge(self, history: Iterable[events.Event]) -> Verdicts:
         for event in history:
@@ -87,11 +87,11 @@ class Checker:
         if event.t < self._now_s:
             self.verdicts.broken("bench", event.t, "the history goes back in time")
         self._now_s = event.t
-        if isinstance(event, events.Ack):
+        if isinstance(event, events.AckEvent):
             self._ack(event)
             return
         match event:
-            case events.Batch():
+            case events.BatchEvent():
                 self._batches.add(event)
                 self.tally.batch(event)
                 if not (self._primaries.lend or self.waits.outages or self.waits.handovers):
@@ -100,50 +100,50 @@ class Checker:
                     self._primaries.add(event)
                     if not self._audited:
                         self._caches.add(event)
-            case events.Shares():
+            case events.SharesEvent():
                 self._shares.apply(event)
                 self._primaries.shares(event)
                 self.waits.served(event.cell, event.epoch)
                 self.tally.cells_with_shares.add(event.cell)
-            case events.Posting():
+            case events.PostingEvent():
                 self.add_notice(event)
-            case events.Prefix():
+            case events.PrefixEvent():
                 self._prefix(event)
-            case events.Ask():
+            case events.AskEvent():
                 self._ask(event)
-            case events.Admit():
+            case events.AdmitEvent():
                 if reply := self._reply(event):
                     self._admit(reply, event.t)
-            case events.Refuse():
+            case events.RefuseEvent():
                 if reply := self._reply(event):
                     self.tally.refused(reply, event.t, event.reason)
                     self._refusals.refused(reply, event.t, event.reason)
                     if reply.admitted_s is not None:
                         self.verdicts.broken("resume", event.t, f"{reply} was admitted, then refused: {event.reason}")
-            case events.Wait():
+            case events.WaitEvent():
                 self.tally.put_off[event.reason] += 1
-            case events.Leave():
+            case events.LeaveEvent():
                 self._stop_waiting(event.phone, event.t)
                 self.tally.left_s[event.phone] = event.t
-            case events.Move():
+            case events.MoveEvent():
                 self._move(event)
-            case events.Fault():
+            case events.FaultEvent():
                 self.waits.fault(event)
                 self._caches.fault(event)
-            case events.Repair():
+            case events.RepairEvent():
                 self._shares.repair(event)  # while the outage still counts as open
                 self.waits.repair(event)
                 self._caches.repair(event)
-            case events.Model():
+            case events.ModelEvent():
                 self._models.add(event)
                 self._primaries.lend |= self._models.several  # any verifier of a session's own model may check it
-            case events.Lead():
+            case events.LeadEvent():
                 self._primaries.led(event)
-            case events.Load():
+            case events.LoadEvent():
                 self.loads.append(event)
-            case events.Read():
+            case events.ReadEvent():
                 self._reads_s[event.cell].append(event.t)
-            case events.Stored():
+            case events.StoredEvent():
                 if reply := self.replies.get(event.session):
                     length = len(event.tokens) * self._models.saves(reply, event)
                     reply.stored = max(reply.stored or 0, length)  # a rider who moved leaves a shorter copy
@@ -154,7 +154,7 @@ class Checker:
                 else:
                     self.verdicts.broken("bench", event.t, f"session {event.session} is stored but was never asked")
 
-    def add_notice(self, notice: events.Posting) -> None:
+    def add_notice(self, notice: events.PostingEvent) -> None:
         self._notices.posted(notice)
         self._caches.prefix(notice)
 
@@ -203,7 +203,7 @@ class Checker:
         )
         return [(reply.cell, reply.asked_s, min(left_s.get(reply.phone, inf), end_s)) for reply in replies]
 
-    def _kept_until_s(self, reply: Reply) -> float:
+    def _kept_until_s(self, reply: CheckedReply) -> float:
         """Retention runs from the last save, and its ack may have taken a whole failover to arrive."""
         return reply.progress_s + self.scenario.retention_s - RESUME_WITHIN_S
 
@@ -232,19 +232,19 @@ class Checker:
             where = f"servers {list(place)}" if isinstance(place, tuple) else f"cell {place}"
             yield f"a {kind} fault of {where} never happened"
 
-    def _reply(self, event: events.Admit | events.Refuse | events.Ack) -> Reply | None:
+    def _reply(self, event: events.AdmitEvent | events.RefuseEvent | events.AckEvent) -> CheckedReply | None:
         reply = self.replies.get(event.session)
         if reply is None or reply.phone != event.phone:
             self.verdicts.broken("exact", event.t, f"phone {event.phone} never asked for session {event.session}")
             return None
         return reply
 
-    def _prefix(self, prefix: events.Prefix) -> None:
+    def _prefix(self, prefix: events.PrefixEvent) -> None:
         if len(prefix.text.encode()) != self.scenario.prefix_bytes.get(prefix.name):
             self.verdicts.broken("bench", prefix.t, f"the prefix {prefix.name} is not of the scenario's length")
         self._caches.prefix(prefix)
 
-    def _ask(self, ask: events.Ask) -> None:
+    def _ask(self, ask: events.AskEvent) -> None:
         if ask.session in self.replies or ask.seed in self._seeds:
             self.verdicts.broken("bench", ask.t, f"phone {ask.phone} used a session or a seed a second time")
         self._seeds.add(ask.seed)
@@ -262,7 +262,7 @@ class Checker:
         self._latest[ask.phone] = self.replies.setdefault(ask.session, reply)
         self.tally.asked(reply, ask.t)
 
-    def _admit(self, reply: Reply, t: float) -> None:
+    def _admit(self, reply: CheckedReply, t: float) -> None:
         if reply.admitted_s is not None:
             self._shares.served(reply.phone, t)
             return  # being admitted again does not restart the wait
@@ -276,7 +276,7 @@ class Checker:
         self.tally.seat(reply.cell, t, 1)
         self._refusals.seated(reply, reply.cell)
 
-    def _ack(self, ack: events.Ack) -> None:
+    def _ack(self, ack: events.AckEvent) -> None:
         reply = self._reply(ack)
         if reply is None or not ack.tokens:
             return
@@ -304,7 +304,7 @@ class Checker:
                 self.waits.judge(reply, ack.t, ack.epoch)
         reply.progress_s, reply.epoch = ack.t, max(reply.epoch, ack.epoch)
 
-    def _move(self, move: events.Move) -> None:
+    def _move(self, move: events.MoveEvent) -> None:
         """The new cell has as long as a failover to take the session up."""
         if reply := self._waiting.get(move.phone):
             self._shares.release(move.phone, move.t)

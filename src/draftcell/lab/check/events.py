@@ -14,26 +14,31 @@ KILLS_ALL = ("power_cut", "blackout")
 KILLS = ("kill", "power_loss", "wipe", "rollback", "corrupt", *KILLS_ALL)
 
 
-class Base(Struct, tag_field="event", tag=str.lower, gc=False):
+def _tag(class_name: str) -> str:
+    """What a history calls an event: `AckEvent` is "ack"."""
+    return class_name.removesuffix("Event").lower()
+
+
+class Base(Struct, tag_field="event", tag=_tag, gc=False):
     t: float
 
 
-class Prefix(Base):
+class PrefixEvent(Base):
     name: str
     text: str
 
 
-class Posting(Prefix):
+class PostingEvent(PrefixEvent):
     """The operator's first call with a notice. One that fails may have taken effect."""
 
     cell: int
 
 
-class Notice(Posting):
+class NoticeEvent(PostingEvent):
     pass
 
 
-class Ask(Base):
+class AskEvent(Base):
     phone: int
     cell: int
     session: str
@@ -45,18 +50,18 @@ class Ask(Base):
     waited_s: Annotated[float, Meta(ge=0)] = 0.0  # for that notice, before this
 
 
-class Admit(Base):
+class AdmitEvent(Base):
     phone: int
     session: str
 
 
-class Refuse(Base):
+class RefuseEvent(Base):
     phone: int
     session: str
     reason: str = ""
 
 
-class Wait(Base):
+class WaitEvent(Base):
     """An admitted reply has lost its seat, or cannot have one yet."""
 
     phone: int
@@ -64,7 +69,7 @@ class Wait(Base):
     reason: str = ""
 
 
-class Ack(Base):
+class AckEvent(Base):
     phone: int
     session: str
     position: Annotated[int, Meta(ge=0)]
@@ -73,18 +78,18 @@ class Ack(Base):
     fresh: bool = False  # it tells of a new commit, unlike the ack after an admission, which repeats what is saved
 
 
-class Leave(Base):
+class LeaveEvent(Base):
     phone: int
 
 
-class Move(Base):
+class MoveEvent(Base):
     """The rider carries on in another cell."""
 
     phone: int
     cell: int
 
 
-class Shares(Base):
+class SharesEvent(Base):
     cell: int
     epoch: int
     set: dict[str, float]
@@ -97,7 +102,7 @@ class BatchJob(Struct, array_like=True, gc=False):
     yielded: Annotated[int, Meta(ge=0)]
 
 
-class Text(Struct, array_like=True, frozen=True, gc=False):
+class BatchText(Struct, array_like=True, frozen=True, gc=False):
     """How many tokens a session's prompt has, and the names and tokens of the shared texts before it."""
 
     session: str
@@ -105,14 +110,14 @@ class Text(Struct, array_like=True, frozen=True, gc=False):
     shared: tuple[tuple[str, Annotated[int, Meta(ge=0, le=MAX_PROMPT_BYTES)]], ...]
 
 
-class Batch(Base):
+class BatchEvent(Base):
     server: int
     end: float
     sequences: int
     drafted: int
     cached: int | None = None  # these two if the verifier has a cache
     jobs: list[BatchJob] | None = None
-    texts: list[Text] = []  # that it began to prefill, as its server states them
+    texts: list[BatchText] = []  # that it began to prefill, as its server states them
 
     @property
     def prefilled(self) -> int:
@@ -137,40 +142,40 @@ class Change(Base):
         return server == self.server or server in self.servers or (self.kind in KILLS_ALL and not self.servers)
 
 
-class Fault(Change):
+class FaultEvent(Change):
     pass
 
 
-class Repair(Change):
+class RepairEvent(Change):
     pass
 
 
-class Model(Base):
+class ModelEvent(Base):
     """From now on, the stand-in with this seed may begin replies too."""
 
     seed: int
 
 
-class Lead(Base):
+class LeadEvent(Base):
     """From now on, these other servers have the same model as the cell's primary, if it has one."""
 
     cell: int
     alike: list[int]
 
 
-class Read(Base):
+class ReadEvent(Base):
     """A read of all that a cell has saved began."""
 
     cell: int
 
 
-class Stored(Base):
+class StoredEvent(Base):
     session: str
     tokens: list[int]
     gone: bool = False  # the tokens are from an earlier read, and the session is no longer there
 
 
-class Load(Base):
+class LoadEvent(Base):
     """How late a process of the lab ran its timers, over its whole life."""
 
     probes: int
@@ -181,17 +186,31 @@ class Load(Base):
     of: str = "phones"  # or "shaper"
 
 
-OfPhone = Ask | Admit | Refuse | Wait | Ack | Leave | Move
-Event = Prefix | Posting | Notice | OfPhone | Shares | Batch | Fault | Repair | Model | Lead | Read | Stored | Load
-KNOWN = {kind.__name__.lower() for kind in get_args(Event)}
+OfPhone = AskEvent | AdmitEvent | RefuseEvent | WaitEvent | AckEvent | LeaveEvent | MoveEvent
+Event = (
+    PrefixEvent
+    | PostingEvent
+    | NoticeEvent
+    | OfPhone
+    | SharesEvent
+    | BatchEvent
+    | FaultEvent
+    | RepairEvent
+    | ModelEvent
+    | LeadEvent
+    | ReadEvent
+    | StoredEvent
+    | LoadEvent
+)
+KNOWN = {_tag(kind.__name__) for kind in get_args(Event)}
 
 
-class Head(Struct, gc=False):
+class EventHead(Struct, gc=False):
     t: float
     event: str
 
 
-_decode_head = msgspec.json.Decoder(Head).decode
+_decode_head = msgspec.json.Decoder(EventHead).decode
 _decode_event = msgspec.json.Decoder(Event).decode
 
 
@@ -216,7 +235,7 @@ def decode_event(line: bytes) -> Event | None:
     return event
 
 
-def decode_head(line: bytes) -> Head | None:
+def decode_head(line: bytes) -> EventHead | None:
     try:
         return _decode_head(line)
     except (msgspec.DecodeError, UnicodeError, RecursionError):

@@ -7,7 +7,7 @@ pool, and every cell has 5 s from it. A wide pool has the margin to keep the 2 s
 
 from collections.abc import Iterable
 
-from draftcell.lab.check.events import KILLS, Fault
+from draftcell.lab.check.events import KILLS, FaultEvent
 from draftcell.lab.scenario.spec import Scenario
 
 ROOM_SPENT_FOR_S = 15 * 60
@@ -31,7 +31,7 @@ class Losses:
         self._narrow = pooled and len(set(self._zones.values())) <= WIDEST_NARROW_POOL
         self._room_for = scenario.losses
 
-    def beyond_the_room(self, fault: Fault, unrepaired: Iterable[Fault]) -> bool:
+    def beyond_the_room(self, fault: FaultEvent, unrepaired: Iterable[FaultEvent]) -> bool:
         """Whether the fault takes a verifier, and leaves more zones short of one than the pool keeps room for."""
         zones = self._struck(fault)
         if not (self._narrow and zones):
@@ -41,7 +41,7 @@ class Losses:
                 zones |= self._struck(earlier)
         return len(zones) > self._room_for
 
-    def _struck(self, fault: Fault) -> set[str]:
+    def _struck(self, fault: FaultEvent) -> set[str]:
         if fault.kind not in TAKES_A_VERIFIER:
             return set()
         return {zone for server, zone in self._zones.items() if fault.befalls(server)}

@@ -16,17 +16,17 @@ from typing import Any, NamedTuple
 import msgspec
 
 from draftcell.errors import UserError
-from draftcell.lab.check.events import Head, decode_event, decode_head, open_history
+from draftcell.lab.check.events import EventHead, decode_event, decode_head, open_history
 
 PART_BYTES = 32 << 20
 WORKERS = 8
 LINE_START = b'{"t":'
 
 
-_decode_time = msgspec.json.Decoder(Head).decode
+_decode_time = msgspec.json.Decoder(EventHead).decode
 
 
-class Span(NamedTuple):
+class FileSpan(NamedTuple):
     path: Path
     start: int
     size: int
@@ -38,7 +38,7 @@ class Span(NamedTuple):
 
 
 class Sorted(NamedTuple):
-    seconds: dict[int, Span]
+    seconds: dict[int, FileSpan]
     whole: int  # these two count lines
     torn: int
 
@@ -59,24 +59,24 @@ def merge_histories(sources: Iterable[Path], out: Path, start_s: float, from_s: 
             for second, span in run.seconds.items():
                 seconds[second].append(span)
         for path, count in torn.items():
-            if count > max(whole[path], LINE_START.startswith(Span(path, 0, len(LINE_START)).lines().read())):
+            if count > max(whole[path], LINE_START.startswith(FileSpan(path, 0, len(LINE_START)).lines().read())):
                 raise UserError(f"{path}: not a history: each line must be a JSON object with `t` and `event`")
         with out.open("wb") as file:
             file.writelines(each(_join, (seconds[second] for second in sorted(seconds))))
     return torn.total()
 
 
-def _parts(path: Path) -> Iterator[Span]:
+def _parts(path: Path) -> Iterator[FileSpan]:
     """Each ends with a line."""
     with open_history(path) as file:
         start, size = 0, path.stat().st_size
         while start < size:
             end = min(file.seek(start + PART_BYTES) + len(file.readline()), size)
-            yield Span(path, start, end - start)
+            yield FileSpan(path, start, end - start)
             start = end
 
 
-def _sort(start_s: float, from_s: float, part: Span, run: Path) -> Sorted:
+def _sort(start_s: float, from_s: float, part: FileSpan, run: Path) -> Sorted:
     rows, torn = [], 0
     for number, line in enumerate(part.lines(), 1):
         line = line.removeprefix(BOM_UTF8)
@@ -88,7 +88,7 @@ def _sort(start_s: float, from_s: float, part: Span, run: Path) -> Sorted:
         try:
             decode_event(line)  # here the fault can still be laid at its own file
         except ValueError as error:
-            before = sum(1 for _ in Span(part.path, 0, part.start).lines())
+            before = sum(1 for _ in FileSpan(part.path, 0, part.start).lines())
             raise UserError(f"{part.path}: line {before + number}: {error}") from error
         event: dict[str, Any] = msgspec.json.decode(line)
         event["t"] = round(event["t"] - start_s, 6)
@@ -98,10 +98,12 @@ def _sort(start_s: float, from_s: float, part: Span, run: Path) -> Sorted:
     kept = sorted((row for row in rows if row[0] >= from_s), key=itemgetter(0))
     with run.open("wb") as file:
         by_second = groupby(kept, lambda row: floor(row[0]))
-        seconds = {s: Span(run, file.tell(), file.write(b"".join(map(itemgetter(1), rows)))) for s, rows in by_second}
+        seconds = {
+            s: FileSpan(run, file.tell(), file.write(b"".join(map(itemgetter(1), rows)))) for s, rows in by_second
+        }
     return Sorted(seconds, len(rows), torn)
 
 
-def _join(spans: list[Span]) -> bytes:
+def _join(spans: list[FileSpan]) -> bytes:
     lines = (line for span in spans for line in span.lines())
     return b"".join(sorted(lines, key=lambda line: _decode_time(line).t))

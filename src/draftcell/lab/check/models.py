@@ -2,8 +2,8 @@
 
 from collections.abc import Mapping
 
-from draftcell.lab.check.events import Ack, Ask, Model, Stored
-from draftcell.lab.check.replies import Reply, shared_text
+from draftcell.lab.check.events import AckEvent, AskEvent, ModelEvent, StoredEvent
+from draftcell.lab.check.replies import CheckedReply, shared_text
 
 
 class Models:
@@ -11,19 +11,19 @@ class Models:
 
     def __init__(self, first_seed: int) -> None:
         self._seeds = {first_seed: None}
-        self._asks: dict[str, tuple[Ask, str]] = {}
+        self._asks: dict[str, tuple[AskEvent, str]] = {}
 
     @property
     def several(self) -> bool:
         return len(self._seeds) > 1
 
-    def add(self, model: Model) -> None:
+    def add(self, model: ModelEvent) -> None:
         self._seeds[model.seed] = None
 
-    def asked(self, ask: Ask, prefixes: Mapping[str, str]) -> None:
+    def asked(self, ask: AskEvent, prefixes: Mapping[str, str]) -> None:
         self._asks.setdefault(ask.session, (ask, shared_text(ask, prefixes)))
 
-    def settle(self, reply: Reply, ack: Ack) -> None:
+    def settle(self, reply: CheckedReply, ack: AckEvent) -> None:
         """Call before the ack is checked. Another model's target is taken only if it has every token shown so far."""
         if not self.several:
             self._asks.pop(reply.session, None)
@@ -32,17 +32,17 @@ class Models:
             if (other := self._maker(reply, text)) and other.target(0, len(shown)) == shown and not reply.wrong:
                 reply.follow(other)
 
-    def judge_of(self, reply: Reply, stored: Stored) -> Reply:
+    def judge_of(self, reply: CheckedReply, stored: StoredEvent) -> CheckedReply:
         """A cell that its rider left before any token arrived may hold another model's reply."""
         return (self.several and self._maker(reply, stored.tokens)) or reply
 
-    def saves(self, reply: Reply, stored: Stored) -> bool:
+    def saves(self, reply: CheckedReply, stored: StoredEvent) -> bool:
         """Such a copy is no use to the phone."""
         return not (self.several and reply.shown) or stored.tokens[:1] == [reply.first]
 
-    def _maker(self, reply: Reply, text: list[int]) -> Reply | None:
+    def _maker(self, reply: CheckedReply, text: list[int]) -> CheckedReply | None:
         if reply.session not in self._asks:
             return None
         ask, prefix = self._asks[reply.session]
-        replies = (Reply(ask, seed, prefix) for seed in self._seeds)
+        replies = (CheckedReply(ask, seed, prefix) for seed in self._seeds)
         return next((each for each in replies if each.target(0, len(text)) == text), None)

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from draftcell.lab.check.events import Ask, Notice, Posting
+from draftcell.lab.check.events import AskEvent, NoticeEvent, PostingEvent
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.scenario.notices import SEEN_EARLY_S
 from draftcell.lab.scenario.spec import Scenario
@@ -17,14 +17,14 @@ class Notices:
         self._verdicts = verdicts
         self._scenario = scenario
         self._from_s = from_s
-        self._posted: defaultdict[int, list[Notice]] = defaultdict(list)
-        self._latest: dict[int, Posting] = {}
+        self._posted: defaultdict[int, list[NoticeEvent]] = defaultdict(list)
+        self._latest: dict[int, PostingEvent] = {}
         self._texts: set[str] = set()
         self._slow_calls: Counter[int] = Counter()
         self._stormbound_s: defaultdict[int, float] = defaultdict(float)  # what calls took beyond that, before `from_s`
 
-    def posted(self, notice: Posting) -> None:
-        if not isinstance(notice, Notice):
+    def posted(self, notice: PostingEvent) -> None:
+        if not isinstance(notice, NoticeEvent):
             self._latest[notice.cell] = notice
             return
         if len(notice.text.encode()) != self._scenario.notice_bytes or notice.text in self._texts:
@@ -35,10 +35,10 @@ class Notices:
         self._slow_calls[notice.cell] += notice.t > began
         self._stormbound_s[notice.cell] += max(min(notice.t + SEEN_EARLY_S, self._from_s) - began - SLOWEST_CALL_S, 0)
 
-    def all(self) -> list[Posting]:
+    def all(self) -> list[PostingEvent]:
         return [*self._latest.values(), *(notice for notices in self._posted.values() for notice in notices)]
 
-    def asked(self, ask: Ask) -> None:
+    def asked(self, ask: AskEvent) -> None:
         if (latest := self._latest.get(ask.cell)) and ask.notice == latest.name and latest.text not in self._texts:
             return  # its call has yet to return
         for notice in reversed(self._posted[ask.cell]):

@@ -14,17 +14,17 @@ from draftcell.errors import UserError
 from draftcell.lab.check import events
 from draftcell.lab.check.checker import Checker
 from draftcell.lab.check.darkness import FirstWait
-from draftcell.lab.check.replies import Reply, stated_reply, text_tokens
-from draftcell.lab.check.verdicts import Promise, Verdict
-from draftcell.lab.check.waits import Outage
-from draftcell.lab.report.on_time import Reader
+from draftcell.lab.check.replies import CheckedReply, stated_reply, text_tokens
+from draftcell.lab.check.verdicts import Promise, PromiseVerdict
+from draftcell.lab.check.waits import FaultOutage
+from draftcell.lab.report.on_time import RiderRequest
 from draftcell.lab.report.tally import Work
 
 SUFFIX = ".part"
 
 
-class Session(Struct, array_like=True, gc=False):
-    text: events.Text
+class SessionSummary(Struct, array_like=True, gc=False):
+    text: events.BatchText
     phone: int
     cell: int
     asked_s: float
@@ -33,18 +33,18 @@ class Session(Struct, array_like=True, gc=False):
     stored: int | None
 
 
-class Part(Struct):
-    verdicts: dict[Promise, Verdict]
-    sessions: list[Session]
-    notices: list[events.Posting | events.Notice]
-    loads: list[events.Load]
+class MachinePart(Struct):
+    verdicts: dict[Promise, PromiseVerdict]
+    sessions: list[SessionSummary]
+    notices: list[events.PostingEvent | events.NoticeEvent]
+    loads: list[events.LoadEvent]
     served_cells: set[int]
     needed_refusals_s: list[tuple[int, float]]
-    stated: set[events.Text]  # these four are of the verifiers
+    stated: set[events.BatchText]  # these four are of the verifiers
     produced: dict[str, int]
     most_tokens: int
     work: dict[int, Work]
-    outages: list[Outage]
+    outages: list[FaultOutage]
     longest_s: dict[int, float]
     longest_without_fault_s: float
     excused: int
@@ -54,7 +54,7 @@ class Part(Struct):
     window_tokens: list[int]
     first_tokens_s: list[tuple[int, FirstWait]]
     reply_times_s: dict[int, list[float]]
-    readers: dict[str, Reader]
+    readers: dict[str, RiderRequest]
     left_s: dict[int, float]
     cells_with_shares: set[int]
     seat_changes: dict[int, list[int]]
@@ -65,15 +65,15 @@ class PartChecker(Checker):
 
     whole = False
 
-    def judge_part(self, path: Path) -> Part:
+    def judge_part(self, path: Path) -> MachinePart:
         self.read_file(path)
         self._close()
         tally, waits = self.tally, self.waits
         sessions = [
-            Session(self._text(each), each.phone, each.cell, each.asked_s, each.shown, each.length, each.stored)
+            SessionSummary(self._text(each), each.phone, each.cell, each.asked_s, each.shown, each.length, each.stored)
             for each in self.replies.values()
         ]
-        return Part(
+        return MachinePart(
             verdicts=dict(self.verdicts),
             sessions=sessions,
             notices=self._notices.all(),
@@ -105,7 +105,7 @@ class PartChecker(Checker):
         self._caches.prefixes |= self.scenario.prefixes
         for number, path in enumerate(paths):
             try:
-                part = msgspec.msgpack.decode(path.read_bytes(), type=Part)
+                part = msgspec.msgpack.decode(path.read_bytes(), type=MachinePart)
             except msgspec.DecodeError as error:
                 raise UserError(f"{path}: not a part that `draftcell check --part` wrote: {error}") from None
             if number and [each.fault for each in part.outages] != [each.fault for each in self.waits.outages]:
@@ -120,7 +120,7 @@ class PartChecker(Checker):
                 self.verdicts.broken("bench", end_s, f"a verifier took other text for {reply} than was asked")
         self._sum_up()
 
-    def _take(self, part: Part) -> None:
+    def _take(self, part: MachinePart) -> None:
         tally, waits = self.tally, self.waits
         self.verdicts.include(part.verdicts)
         for notice in part.notices:
@@ -161,6 +161,6 @@ class PartChecker(Checker):
         before_fault = tally.tokens_before_fault, tally.phone_tokens_before_fault, tally.refusals_before_fault
         return [tally.phone_tokens, tally.cell_tokens, tally.refusals, *before_fault, waits.takeovers, waits.handovers]
 
-    def _text(self, reply: Reply) -> events.Text:
+    def _text(self, reply: CheckedReply) -> events.BatchText:
         shared = tuple((name, text_tokens(self._caches.prefixes.get(name, ""))) for name in reply.shared)
-        return events.Text(reply.session, reply.prompt_tokens, shared)
+        return events.BatchText(reply.session, reply.prompt_tokens, shared)

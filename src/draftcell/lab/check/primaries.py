@@ -4,8 +4,8 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Mapping
 from math import inf
 
-from draftcell.lab.check.events import KILLS, Batch, Lead, Shares
-from draftcell.lab.check.replies import Reply
+from draftcell.lab.check.events import KILLS, BatchEvent, LeadEvent, SharesEvent
+from draftcell.lab.check.replies import CheckedReply
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.check.waits import RESUME_WITHIN_S, Waits
 
@@ -17,12 +17,12 @@ class Primaries:
     could have heard the news. Once a rider has moved, the primary of the cell where its session began may check it too.
     """
 
-    def __init__(self, verdicts: Verdicts, waits: Waits, lend: bool, replies: Mapping[str, Reply]) -> None:
+    def __init__(self, verdicts: Verdicts, waits: Waits, lend: bool, replies: Mapping[str, CheckedReply]) -> None:
         self._verdicts = verdicts
         self._waits = waits
         self.lend = lend
         self._pooled = lend
-        self._leads: dict[int, Lead] = {}
+        self._leads: dict[int, LeadEvent] = {}
         self._checked: set[tuple[str, int]] = set()  # sessions and servers, since there were several models
         self._replies = replies
         self._current: dict[int, int] = {}
@@ -34,16 +34,16 @@ class Primaries:
         self._acks: deque[tuple[float, str, int]] = deque()
         self._long_saved: dict[str, int] = {}
 
-    def shares(self, shares: Shares) -> None:
+    def shares(self, shares: SharesEvent) -> None:
         self._epochs[shares.cell].add(shares.epoch)
 
-    def led(self, lead: Lead) -> None:
+    def led(self, lead: LeadEvent) -> None:
         self._leads[lead.cell] = lead
 
-    def shown(self, reply: Reply, t: float) -> None:
+    def shown(self, reply: CheckedReply, t: float) -> None:
         self._acks.append((t, reply.session, reply.shown))
 
-    def add(self, batch: Batch) -> None:
+    def add(self, batch: BatchEvent) -> None:
         while self._acks and self._acks[0][0] < batch.t - RESUME_WITHIN_S:
             _, session, self._long_saved[session] = self._acks.popleft()
         cells = set()
@@ -77,14 +77,14 @@ class Primaries:
                 )
                 self._verdicts.broken("bench", t, what)
 
-    def _note_moved(self, reply: Reply, batch: Batch) -> None:
+    def _note_moved(self, reply: CheckedReply, batch: BatchEvent) -> None:
         """A cell that it only passed through has as long to hear the news as a deposed primary."""
         behind = self._may_be_behind(batch)
         left = (cell for moved_s, cell in reply.moves if behind or batch.t <= moved_s + RESUME_WITHIN_S)
         if not self.lend:
             self._checkers_of_moved[frozenset((reply.moves[0][1], reply.cell, *left))].add(batch.server)
 
-    def _judge_helper(self, lead: Lead, session: str, batch: Batch) -> None:
+    def _judge_helper(self, lead: LeadEvent, session: str, batch: BatchEvent) -> None:
         """With no lending, a session may go to another verifier only for a model that its primary lacks.
 
         It may stay there under the next primary.
@@ -95,7 +95,7 @@ class Primaries:
             what = f"server {batch.server} checked cell {lead.cell}, whose primary had its model and no lending"
             self._verdicts.broken("bench", batch.t, what)
 
-    def _note_checker(self, cell: int, batch: Batch) -> None:
+    def _note_checker(self, cell: int, batch: BatchEvent) -> None:
         current = self._current.get(cell)
         if current == batch.server:
             return
@@ -108,7 +108,7 @@ class Primaries:
         self._checkers[cell].add(batch.server)
         self._terms[cell] += 1
 
-    def _may_be_behind(self, batch: Batch) -> bool:
+    def _may_be_behind(self, batch: BatchEvent) -> bool:
         """Whether a fault could have kept the news from this server. Another's death or pause could not."""
         return batch.t <= self._waits.from_s or any(
             batch.t <= outage.repaired_s + RESUME_WITHIN_S

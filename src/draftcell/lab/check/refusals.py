@@ -5,7 +5,7 @@ A cell's word that it is full is not enough, and the checker does not share its 
 
 from collections import Counter, defaultdict
 
-from draftcell.lab.check.replies import TOKEN_BYTES, Reply
+from draftcell.lab.check.replies import TOKEN_BYTES, CheckedReply
 from draftcell.lab.scenario.spec import Scenario
 
 FULL = "the cell is full"
@@ -27,18 +27,18 @@ class Refusals:
         self._in_line: dict[int, tuple[int, float]] = {}  # by home: its largest refused request, and until when
         self._refused_with: dict[int, int] = {}  # by cell, its seats at the latest refusal since it last admitted
 
-    def seated(self, reply: Reply, cell: int) -> None:
+    def seated(self, reply: CheckedReply, cell: int) -> None:
         self._seats[cell] += 1
         self._tokens[self._homes[cell]] += _own_tokens(reply)
         self._shared[self._homes[cell]].update(reply.shared)
         self._refused_with.pop(cell, None)
 
-    def unseated(self, reply: Reply) -> None:
+    def unseated(self, reply: CheckedReply) -> None:
         self._seats[reply.cell] -= 1
         self._tokens[self._homes[reply.cell]] -= _own_tokens(reply)
         self._shared[self._homes[reply.cell]].subtract(reply.shared)
 
-    def refused(self, reply: Reply, t: float, reason: str) -> None:
+    def refused(self, reply: CheckedReply, t: float, reason: str) -> None:
         """Either the text may not fit in a cache, or the cell is still shedding riders, and so must open in the end."""
         if not reason.startswith(FULL):
             return
@@ -53,7 +53,7 @@ class Refusals:
         if crowded or shedding:
             self.needed_s.append((reply.cell, t))
 
-    def _text_with(self, reply: Reply) -> int:
+    def _text_with(self, reply: CheckedReply) -> int:
         """That one cache may have to hold, if the reply is admitted. A shared text is cached once.
 
         The history does not say who the neighbours are, so the fullest count.
@@ -66,7 +66,7 @@ class Refusals:
         names = {name for home in homes for name in +self._shared[home]}.union(more_shared)
         return sum(self._tokens[home] for home in homes) + sum(map(self._shared_tokens, names))
 
-    def _ahead_of(self, reply: Reply, t: float) -> int:
+    def _ahead_of(self, reply: CheckedReply, t: float) -> int:
         """The room that may be kept for a longer request of its own home, and for a request of another.
 
         Without that, short requests would keep a long one out for good.
@@ -75,7 +75,7 @@ class Refusals:
         own = waiting.pop(self._homes[reply.cell], 0)
         return own * (own > self._size(reply)) + max(waiting.values(), default=0)
 
-    def _join_line(self, reply: Reply, t: float) -> None:
+    def _join_line(self, reply: CheckedReply, t: float) -> None:
         home, size = self._homes[reply.cell], self._size(reply)
         if size >= self._waiting(t).get(home, 0):
             self._in_line[home] = size, t + IN_LINE_S
@@ -83,13 +83,13 @@ class Refusals:
     def _waiting(self, t: float) -> dict[int, int]:
         return {home: tokens for home, (tokens, until) in self._in_line.items() if t < until}
 
-    def _size(self, reply: Reply) -> int:
+    def _size(self, reply: CheckedReply) -> int:
         return _own_tokens(reply) + sum(map(self._shared_tokens, reply.shared))
 
     def _shared_tokens(self, name: str) -> int:
         return -(-self._scenario.prefix_bytes.get(name, self._scenario.notice_bytes or 0) // TOKEN_BYTES)
 
 
-def _own_tokens(reply: Reply) -> int:
+def _own_tokens(reply: CheckedReply) -> int:
     """A cache must have room for it to grow to its limit."""
     return reply.prompt_tokens + reply.max_tokens

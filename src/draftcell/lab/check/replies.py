@@ -4,7 +4,7 @@ from array import array
 from collections.abc import Mapping
 from hashlib import sha256
 
-from draftcell.lab.check.events import Ack, Ask, Stored, Text
+from draftcell.lab.check.events import AckEvent, AskEvent, BatchText, StoredEvent
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.scenario.spec import Scenario
 
@@ -16,12 +16,12 @@ def text_tokens(text: str) -> int:
     return -(-len(text.encode()) // TOKEN_BYTES)
 
 
-def _first_state(model_seed: int, ask: Ask, prefix_text: str) -> bytes:
+def _first_state(model_seed: int, ask: AskEvent, prefix_text: str) -> bytes:
     seeds = model_seed.to_bytes(8, "little") + (ask.seed % 2**64).to_bytes(8, "little")
     return sha256(seeds + (prefix_text + ask.prompt).encode()).digest()
 
 
-class Reply:
+class CheckedReply:
     """One session as its phone saw it, beside what the target alone would produce."""
 
     __slots__ = (
@@ -29,7 +29,9 @@ class Reply:
         "moves", "phone", "progress_s", "prompt_tokens", "recorded", "session", "shared", "shown", "stored", "wrong",
     )  # fmt: skip
 
-    def __init__(self, ask: Ask, model_seed: int, prefix_text: str = "", recorded: list[int] | None = None) -> None:
+    def __init__(
+        self, ask: AskEvent, model_seed: int, prefix_text: str = "", recorded: list[int] | None = None
+    ) -> None:
         """The target is the hash, unless the reply was `recorded`."""
         self.session = ask.session
         self.phone = ask.phone
@@ -55,7 +57,7 @@ class Reply:
     def __str__(self) -> str:
         return f"session {self.session} of phone {self.phone}"
 
-    def follow(self, other: "Reply") -> None:
+    def follow(self, other: "CheckedReply") -> None:
         """Take that one's target, which is another model's reply to the same request."""
         self._state, self._target, self.length = other._state, other._target, other.length
 
@@ -73,23 +75,25 @@ class Reply:
         return target[start:stop].tolist()
 
 
-def shared_text(ask: Ask, prefixes: Mapping[str, str]) -> str:
+def shared_text(ask: AskEvent, prefixes: Mapping[str, str]) -> str:
     return prefixes.get(ask.prefix or "", "") + prefixes.get(ask.notice or "", "")
 
 
-def open_reply(ask: Ask, scenario: Scenario, prefixes: Mapping[str, str], target: list[int] | None = None) -> Reply:
+def open_reply(
+    ask: AskEvent, scenario: Scenario, prefixes: Mapping[str, str], target: list[int] | None = None
+) -> CheckedReply:
     line = recording.lines.get(ask.prompt) if (recording := scenario.recording) else None
-    return Reply(ask, scenario.seed, shared_text(ask, prefixes), line.reply if line else target)
+    return CheckedReply(ask, scenario.seed, shared_text(ask, prefixes), line.reply if line else target)
 
 
-def stated_reply(text: Text, asked_s: float, phone: int = -1, cell: int = -1) -> Reply:
+def stated_reply(text: BatchText, asked_s: float, phone: int = -1, cell: int = -1) -> CheckedReply:
     """A session of which only lengths are known."""
-    reply = Reply(Ask(asked_s, phone, cell, text.session, "", 0, 0), 0)
+    reply = CheckedReply(AskEvent(asked_s, phone, cell, text.session, "", 0, 0), 0)
     reply.prompt_tokens, reply.shared = text.prompt_tokens, tuple(name for name, _ in text.shared)
     return reply
 
 
-def count_ack(reply: Reply, ack: Ack) -> int:
+def count_ack(reply: CheckedReply, ack: AckEvent) -> int:
     """Returns how many positions the phone had not seen before. It takes the tokens on trust."""
     position, shown, stop = ack.position, reply.shown, ack.position + len(ack.tokens)
     if 0 in ack.tokens and not reply.recorded:
@@ -102,7 +106,7 @@ def count_ack(reply: Reply, ack: Ack) -> int:
     return stop - (shown if shown > position else position)
 
 
-def check_ack(reply: Reply, ack: Ack, verdicts: Verdicts) -> int:
+def check_ack(reply: CheckedReply, ack: AckEvent, verdicts: Verdicts) -> int:
     """Like `count_ack`, but against the target."""
     if not ack.tokens:
         return 0
@@ -122,7 +126,7 @@ def check_ack(reply: Reply, ack: Ack, verdicts: Verdicts) -> int:
     return new
 
 
-def _explain(reply: Reply, ack: Ack, target: list[int], verdicts: Verdicts) -> None:
+def _explain(reply: CheckedReply, ack: AckEvent, target: list[int], verdicts: Verdicts) -> None:
     for position, (token, right) in enumerate(zip(ack.tokens, target, strict=False), ack.position):
         before = reply.wrong.get(position, right)
         if position < reply.shown and token != before:
@@ -134,7 +138,7 @@ def _explain(reply: Reply, ack: Ack, target: list[int], verdicts: Verdicts) -> N
         verdicts.broken("exact", ack.t, f"{reply} was shown tokens after its end at {reply.length}")
 
 
-def check_stored(reply: Reply, stored: Stored, verdicts: Verdicts) -> None:
+def check_stored(reply: CheckedReply, stored: StoredEvent, verdicts: Verdicts) -> None:
     target = reply.target(0, len(stored.tokens))
     if stored.tokens == target:
         return
@@ -144,7 +148,7 @@ def check_stored(reply: Reply, stored: Stored, verdicts: Verdicts) -> None:
     verdicts.broken("exact", stored.t, f"{reply} has a token stored at position {position} that is not the target's")
 
 
-def check_saved(reply: Reply, t: float, verdicts: Verdicts) -> None:
+def check_saved(reply: CheckedReply, t: float, verdicts: Verdicts) -> None:
     if reply.stored is None:
         if reply.admitted_s is not None:
             verdicts.broken("saved", t, f"{reply} was admitted and shown {reply.shown} tokens, but is not stored")

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from math import fsum, inf
 
-from draftcell.lab.check.events import Repair, Shares
+from draftcell.lab.check.events import RepairEvent, SharesEvent
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.check.waits import CUTS_PHONES, IN_FLIGHT_S, RESUME_WITHIN_S, Waits
 
@@ -30,7 +30,7 @@ class ShareTables:
         self._gaps_s: dict[str, float] = {}  # since the first gap of each phone's reply
         self._owed_from_s: dict[str, float] = {}  # for phones that may lose the share they hold before they resume
 
-    def apply(self, shares: Shares) -> None:
+    def apply(self, shares: SharesEvent) -> None:
         cell, t = shares.cell, shares.t
         if shares.epoch < self._epochs.get(cell, 0):
             self._verdicts.broken("fair", t, f"cell {cell} took shares of epoch {shares.epoch} after a later one")
@@ -51,7 +51,7 @@ class ShareTables:
         if (total := fsum(table.values())) > 1 + ROUNDING:
             self._verdicts.broken("fair", t, f"the shares of cell {cell} added up to {total:.6f} of its uplink")
 
-    def repair(self, repair: Repair) -> None:
+    def repair(self, repair: RepairEvent) -> None:
         """Phones that may have lost their seats, and those of a shaper that knows nothing, have 5 s to resume."""
         if repair.kind not in CUTS_PHONES or repair.cell is None:
             return

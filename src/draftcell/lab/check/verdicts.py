@@ -9,21 +9,21 @@ Promise = Literal["exact", "saved", "once", "resume", "fair", "bench"]
 EXAMPLES_KEPT = 10
 
 
-class Verdict(Struct):
+class PromiseVerdict(Struct):
     held: bool = True
     violations: int = 0
     examples: list[str] = []
 
 
-class Verdicts(dict[Promise, Verdict]):
+class Verdicts(dict[Promise, PromiseVerdict]):
     def __init__(self) -> None:
-        super().__init__({promise: Verdict() for promise in get_args(Promise)})
+        super().__init__({promise: PromiseVerdict() for promise in get_args(Promise)})
 
-    def include(self, others: dict[Promise, Verdict]) -> None:
+    def include(self, others: dict[Promise, PromiseVerdict]) -> None:
         for promise, other in others.items():
             verdict = self[promise]
             examples = (other.examples + verdict.examples)[:EXAMPLES_KEPT]
-            self[promise] = Verdict(verdict.held and other.held, verdict.violations + other.violations, examples)
+            self[promise] = PromiseVerdict(verdict.held and other.held, verdict.violations + other.violations, examples)
 
     def broken(self, promise: Promise, t: float, what: str) -> None:
         verdict = self[promise]

@@ -12,9 +12,9 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from draftcell.lab.check.events import KILLS_ALL, Fault, Repair
+from draftcell.lab.check.events import KILLS_ALL, FaultEvent, RepairEvent
 from draftcell.lab.check.losses import Losses
-from draftcell.lab.check.replies import Reply
+from draftcell.lab.check.replies import CheckedReply
 from draftcell.lab.check.verdicts import Verdicts
 from draftcell.lab.scenario.spec import Scenario
 
@@ -27,20 +27,20 @@ FROM_REPAIR = ("power_cut", "blackout", "lose_record", *CUTS_PHONES)
 HARMLESS = ("drain", "clock_jump", "etcd_down")  # a healthy cell must not notice these
 
 
-class Wait(Struct, gc=False):
+class PhoneWait(Struct, gc=False):
     phone: int
     start_s: float
     end_s: float
     excused_from_s: float | None = None  # if it was too long for any other time: when the fault's 5 s began
 
 
-class Outage(Struct):
+class FaultOutage(Struct):
     """A fault, and the waits that it ran into."""
 
-    fault: Fault
+    fault: FaultEvent
     counted_from_s: float  # the fault or its repair; infinite until a repair that is needed comes
     repaired_s: float = inf
-    waits: list[Wait] = []
+    waits: list[PhoneWait] = []
     longest_wait_s: float = 0.0
 
     @property
@@ -56,7 +56,7 @@ class Outage(Struct):
 class Stroke(NamedTuple):
     """An outage as one cell met it."""
 
-    outage: Outage
+    outage: FaultOutage
     earns_time: bool
     epoch: int  # the cell's at the fault
     powered: bool = False  # it struck other servers than the cell's primary, so its time counts from the fault
@@ -72,7 +72,7 @@ class Waits:
     ) -> None:
         self.from_s = from_s
         self.sooner_s: dict[int, float] = {}  # in place of that, for some cells
-        self.outages: list[Outage] = []
+        self.outages: list[FaultOutage] = []
         self.longest_s: defaultdict[int, float] = defaultdict(float)  # by cell
         self.longest_without_fault_s = 0.0
         self.excused = 0  # a baseline's waits of over 2 s
@@ -87,8 +87,8 @@ class Waits:
         self._by_cell: defaultdict[int, list[Stroke]] = defaultdict(list)
         self._epochs: dict[int, int] = {}  # by cell
 
-    def fault(self, fault: Fault) -> None:
-        outage = Outage(fault, inf if fault.kind in FROM_REPAIR else fault.t)
+    def fault(self, fault: FaultEvent) -> None:
+        outage = FaultOutage(fault, inf if fault.kind in FROM_REPAIR else fault.t)
         unrepaired = [each.fault for each in self.outages if fault.t < each.repaired_s + SETTLES_IN_S]
         self.outages.append(outage)
         strokes: dict[int, Stroke] = {}
@@ -104,7 +104,7 @@ class Waits:
         for cell, stroke in strokes.items():
             self._by_cell[cell].append(stroke)
 
-    def repair(self, repair: Repair) -> None:
+    def repair(self, repair: RepairEvent) -> None:
         for outage in self.outages:
             fault = outage.fault
             same = fault.servers == repair.servers and (fault.kind in FROM_REPAIR or fault.server == repair.server)
@@ -113,7 +113,7 @@ class Waits:
                 outage.counted_from_s = min(outage.counted_from_s, repair.t)
                 return
 
-    def replay(self, outages: list[Outage]) -> None:
+    def replay(self, outages: list[FaultOutage]) -> None:
         """Take over the outages that another checker saw."""
         for outage in outages:
             self.fault(outage.fault)
@@ -142,7 +142,7 @@ class Waits:
         else:
             self.moved_early += epoch > 1
 
-    def judge(self, reply: Reply, end_s: float, epoch: int = 0) -> None:
+    def judge(self, reply: CheckedReply, end_s: float, epoch: int = 0) -> None:
         """The reply's wait is over: new tokens came from `epoch`, the phone left or the run ended."""
         start_s, slack_s = reply.progress_s, self._slack_s
         wait_s = end_s - start_s
@@ -164,9 +164,9 @@ class Waits:
             if excused := earns_time and (began_before or resumes):
                 excuses.append((outage.fault.t - slack_s, stroke.counted_from_s + slack_s))
             if excused and wait_s > LONGEST_WAIT_S and stroke.counted_from_s <= end_s:
-                outage.waits.append(Wait(reply.phone, start_s, end_s, stroke.counted_from_s))
+                outage.waits.append(PhoneWait(reply.phone, start_s, end_s, stroke.counted_from_s))
             elif began_before:
-                outage.waits.append(Wait(reply.phone, start_s, end_s))
+                outage.waits.append(PhoneWait(reply.phone, start_s, end_s))
         deadline_s, interrupted = start_s + LONGEST_WAIT_S, False
         for came_s, counted_from_s in excuses:
             if self._baseline or came_s <= start_s + LONGEST_WAIT_S:
@@ -185,6 +185,6 @@ class Waits:
         else:
             self._verdicts.broken("fair", end_s, what)
 
-    def _counts_from_s(self, reply: Reply) -> float:
+    def _counts_from_s(self, reply: CheckedReply) -> float:
         cells = (reply.cell, *(left for _, left in reply.moves))
         return max(self.sooner_s.get(cell, self.from_s) for cell in cells)

@@ -14,8 +14,8 @@ from draftcell.admin.client import AdminClient
 from draftcell.errors import UserError
 from draftcell.lab.cluster.certificates import local_tls, write_secret
 from draftcell.lab.cluster.etcd import LocalEtcd
-from draftcell.lab.cluster.leads import Lead, find_leads
-from draftcell.lab.cluster.processes import DRAFTCELL, LOOPBACK, MODULE, Child, Children, Ports, own_cores
+from draftcell.lab.cluster.leads import CellLeader, find_leads
+from draftcell.lab.cluster.processes import DRAFTCELL, LOOPBACK, MODULE, Children, LabProcess, Ports, own_cores
 from draftcell.lab.faults.relay import Route
 from draftcell.lab.faults.routes import STORE, paths
 from draftcell.lab.scenario.spec import Scenario, fleet_for
@@ -35,7 +35,7 @@ SERVERS_A_RELAY = 25
 FLEET_FILE = "fleet.toml"
 
 
-class Cluster:
+class RealCluster:
     """The fleet in `folder`, which also takes the data folders. With `histories`, each process keeps one there."""
 
     def __init__(self, folder: Path, children: Children, ports: Ports, histories: Path | None = None) -> None:
@@ -43,10 +43,10 @@ class Cluster:
         self.children = children
         self.fleet = load_fleet(folder / FLEET_FILE)
         self.admin = AdminClient(self.fleet)
-        self.servers: dict[str, Child] = {}
-        self.shapers: dict[int, Child] = {}
+        self.servers: dict[str, LabProcess] = {}
+        self.shapers: dict[int, LabProcess] = {}
         self.shaper_ports: dict[int, int] = {}
-        self.relays: list[Child] = []
+        self.relays: list[LabProcess] = []
         self.etcd: LocalEtcd | None = None
         self.paused: set[str] = set()
         # Real verifiers that share cores slow each other, just when a failover needs them most.
@@ -90,7 +90,7 @@ class Cluster:
         for server in self.fleet.servers:  # this port opens last
             await self.servers[server.name].listening((LOOPBACK, server.admin_port))
 
-    def start_phones(self, scenario: Path, phones: int, start_at: float, most_processes: int) -> list[Child]:
+    def start_phones(self, scenario: Path, phones: int, start_at: float, most_processes: int) -> list[LabProcess]:
         parts = min(ceil(phones / PHONES_A_PROCESS), most_processes)
         options = [f"--shaper={cell}={LOOPBACK}:{port}" for cell, port in self.shaper_ports.items()]
         options.append(f"--start-at={start_at!r}")
@@ -104,7 +104,7 @@ class Cluster:
     def awake(self, server: str) -> bool:
         return self.servers[server].running and server not in self.paused
 
-    async def look(self) -> dict[int, Lead]:
+    async def look(self) -> dict[int, CellLeader]:
         up = [each for each in self.fleet.servers if self.awake(each.name)]
         return await find_leads(self.admin, up, LOOK_WITHIN_S)
 
@@ -125,7 +125,7 @@ class Cluster:
                 raise UserError(f"the cells were not ready within {within_s:.0f} s: {why}")
             await asyncio.sleep(0.1)
 
-    def _start(self, name: str, *command: object) -> Child:
+    def _start(self, name: str, *command: object) -> LabProcess:
         history = ("--history", self._histories / f"{name}.jsonl") if self._histories else ()
         routes, fleet = [route for route in self.routes if route.source == name], self.folder / FLEET_FILE
         via = [f"--via={LOOPBACK}:{each.target_port}={LOOPBACK}:{each.port}" for each in routes if each.target != STORE]
@@ -138,7 +138,7 @@ class Cluster:
 @asynccontextmanager
 async def cluster_for(
     scenario: Scenario, control: ControlSettings, folder: Path, logs: Path, *, etcd: bool, secure: bool
-) -> AsyncIterator[Cluster]:
+) -> AsyncIterator[RealCluster]:
     """A ready cluster on free ports, with whatever the scenario's faults call for. Histories go in `folder`."""
     kinds = {fault.kind for fault in scenario.faults}
     async with AsyncExitStack() as stack:
@@ -156,7 +156,7 @@ async def cluster_for(
                 LocalEtcd(folder / "etcd", ETCD_MEMBERS, fleet.tls, children.group)
             )
         save_fleet(folder / FLEET_FILE, replace(fleet, records=members.settings if members else RecordSettings()))
-        cluster = Cluster(folder, children, ports, histories=folder)
+        cluster = RealCluster(folder, children, ports, histories=folder)
         cluster.etcd = members
         await stack.enter_async_context(cluster.admin)
         cuts = (fault.servers or range(scenario.servers) for fault in scenario.faults if fault.kind == CUT)

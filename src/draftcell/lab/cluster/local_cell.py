@@ -10,8 +10,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from draftcell.errors import UserError
-from draftcell.lab.cluster.fleet import FLEET_FILE, Cluster
-from draftcell.lab.cluster.processes import Child, Children, Ports
+from draftcell.lab.cluster.fleet import FLEET_FILE, RealCluster
+from draftcell.lab.cluster.processes import Children, LabProcess, Ports
 from draftcell.lab.scenario.spec import FIRST_PORT, LONGEST_S, PACKAGED, StationSpec, fleet_for, load_scenario
 from draftcell.lab.shaper.preamble import parse_address
 from draftcell.models.names import VLLM
@@ -75,7 +75,7 @@ async def run_cell(data: Path, fleet: Fleet, phones: int) -> None:
         except OSError as error:
             raise UserError(f"{data}: cannot use the folder: {error.strerror}") from None
         with closing(children):
-            cluster = Cluster(data, children, ports)
+            cluster = RealCluster(data, children, ports)
             async with cluster.admin:
                 print(f"Starting {len(fleet.servers)} servers with the model {fleet.model.name}", flush=True)
                 await (cluster.start(within_s=MODEL_WITHIN_S) if real else cluster.start())
@@ -102,7 +102,7 @@ def _crowd(data: Path, fleet: Fleet, phones: int) -> Path:
     return data / "crowd.toml"
 
 
-async def _introduce(cluster: Cluster) -> None:
+async def _introduce(cluster: RealCluster) -> None:
     fleet, path = cluster.fleet, shlex.quote(str(cluster.folder / FLEET_FILE))
     leads = [lead.server for lead in (await cluster.look()).values()]
     primary = next((server for server in fleet.servers if server.name in leads), fleet.servers[0])
@@ -121,9 +121,9 @@ async def _introduce(cluster: Cluster) -> None:
     print("", *(f"  {what:<22}{how}" for what, how in steps.items()), "", sep="\n", flush=True)
 
 
-async def _watch(cluster: Cluster) -> None:
+async def _watch(cluster: RealCluster) -> None:
     """Start again whatever dies, and say when a cell changes hands."""
-    down_since: dict[Child, float] = {}
+    down_since: dict[LabProcess, float] = {}
     known = {cell: lead.server for cell, lead in (await cluster.look()).items()}
     while True:
         await asyncio.sleep(WATCH_EVERY_S)

@@ -85,7 +85,7 @@ class Ports:
             claim.close()
 
 
-class Child:
+class LabProcess:
     """One named program, which can be started again after it has ended. Its output is added to its log."""
 
     def __init__(self, name: str, command: Sequence[object], log: Path, group: int, cores: Sequence[int]) -> None:
@@ -164,13 +164,13 @@ class Children:
 
     def __init__(self, logs: Path) -> None:
         logs.mkdir(parents=True, exist_ok=True)
-        self.all: list[Child] = []
+        self.all: list[LabProcess] = []
         self._logs = logs
         self._warden = subprocess.Popen(["/bin/sh", "-c", WARDEN], stdin=subprocess.PIPE, process_group=0)
         self.group = self._warden.pid
 
-    def start(self, name: str, *command: object, cores: Sequence[int] = ()) -> Child:
-        self.all.append(Child(name, command, self._logs / f"{name}.log", self.group, cores))
+    def start(self, name: str, *command: object, cores: Sequence[int] = ()) -> LabProcess:
+        self.all.append(LabProcess(name, command, self._logs / f"{name}.log", self.group, cores))
         return self.all[-1]
 
     def close(self) -> None:

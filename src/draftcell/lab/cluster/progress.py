@@ -6,7 +6,7 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 from rich.text import Text
 
-from draftcell.lab.cluster.leads import Lead
+from draftcell.lab.cluster.leads import CellLeader
 
 LINES_A_RUN = 10
 
@@ -47,7 +47,7 @@ class Display:
         """Whether there is anything to show at that time. Finding out what costs every server a status."""
         return not self._bar.disable or t >= (self._lines + 1) * self._duration_s / LINES_A_RUN
 
-    def show(self, t: float, leads: dict[int, Lead], cells: int) -> None:
+    def show(self, t: float, leads: dict[int, CellLeader], cells: int) -> None:
         text = describe(leads, cells)
         self._bar.update(self._task, completed=min(t, self._duration_s), description=text, refresh=True)
         if self._bar.disable:
@@ -55,7 +55,7 @@ class Display:
             self.say(t, text)
 
 
-def describe(leads: dict[int, Lead], cells: int) -> str:
+def describe(leads: dict[int, CellLeader], cells: int) -> str:
     if not leads:
         return "no primary is serving"
     goodput = sum(lead.status.goodput_tokens_s for lead in leads.values())

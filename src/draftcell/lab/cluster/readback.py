@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from draftcell.admin.client import AdminClient, AdminError
 from draftcell.history import History
-from draftcell.lab.cluster.leads import Lead
+from draftcell.lab.cluster.leads import CellLeader
 from draftcell.ports import Clock
 from draftcell.settings import Fleet
 
@@ -21,7 +21,7 @@ class Readback:
         self,
         fleet: Fleet,
         admin: AdminClient,
-        look: Callable[[], Awaitable[dict[int, Lead]]],
+        look: Callable[[], Awaitable[dict[int, CellLeader]]],
         clock: Clock,
         history: History,
     ) -> None:

@@ -25,7 +25,7 @@ from draftcell.disk.open_file import OpenFile
 from draftcell.lab.cluster.processes import MODULE
 from draftcell.models.standin.hashed import HashVerifier
 from draftcell.ports import Compaction
-from draftcell.records.sqlite import Worker
+from draftcell.records.sqlite import SqliteWorker
 from draftcell.records.store import TRY_FOR_S, StoreError
 from draftcell.server.hub import WORKER, life
 
@@ -36,7 +36,7 @@ RIGGED = "draftcell.lab.cluster.rigged"
 
 _in_force: set[str] = set()
 _write, _commit, _for_writer = OpenFile.write, CellFiles.commit, CellFiles.for_writer
-_ask = Worker.ask
+_ask = SqliteWorker.ask
 _time, _time_ns = time.time, time.time_ns
 
 
@@ -57,7 +57,7 @@ def _kept_from_writer(files: CellFiles, entries: list[bytes]) -> tuple[bytes, by
     return None if _in_force & {"full_disk", "slow_disk"} else _for_writer(files, entries)
 
 
-async def _ask_unless_cut_off(worker: Worker, question: dict[str, object]) -> object:
+async def _ask_unless_cut_off(worker: SqliteWorker, question: dict[str, object]) -> object:
     if "backhaul_cut" in _in_force:
         await asyncio.sleep(TRY_FOR_S)
         raise StoreError("no answer in time")
@@ -110,7 +110,7 @@ if __name__ == "__main__":
     setattr(OpenFile, "write", _failing_write)  # noqa: B010
     setattr(CellFiles, "commit", _slow_commit)  # noqa: B010
     setattr(CellFiles, "for_writer", _kept_from_writer)  # noqa: B010
-    setattr(Worker, "ask", _ask_unless_cut_off)  # noqa: B010
+    setattr(SqliteWorker, "ask", _ask_unless_cut_off)  # noqa: B010
     for name in ("submit", "forget"):
         setattr(HashVerifier, name, _hanging(getattr(HashVerifier, name)))
     time.time = lambda: _time() + _jump_s()

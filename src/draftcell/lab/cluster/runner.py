@@ -14,11 +14,11 @@ from draftcell.errors import UserError
 from draftcell.guess.load import load_corpus
 from draftcell.history import History
 from draftcell.lab.check.merge import merge_histories
-from draftcell.lab.cluster.fleet import Cluster, cluster_for
+from draftcell.lab.cluster.fleet import RealCluster, cluster_for
 from draftcell.lab.cluster.progress import Display
 from draftcell.lab.cluster.readback import Readback
 from draftcell.lab.cluster.usage import Usage
-from draftcell.lab.faults.schedule import Faults
+from draftcell.lab.faults.schedule import FaultSchedule
 from draftcell.lab.report.report import Report, assess, write_report
 from draftcell.lab.scenario.spec import Scenario
 from draftcell.models.standin.recording import Ids
@@ -35,7 +35,7 @@ SERVERS_A_TICK = 20  # a larger fleet is sampled less often, so that this costs 
 ENDS_WITHIN_S = 15.0
 CORES = usable_cores()
 
-Operator = Callable[[Cluster, float], Awaitable[None]]  # works on the fleet during a run that starts at that time
+Operator = Callable[[RealCluster, float], Awaitable[None]]  # works on the fleet during a run that starts at that time
 
 
 class Setup(Struct, frozen=True):
@@ -48,7 +48,7 @@ class Setup(Struct, frozen=True):
 class _Run:
     """The part that happens in real time."""
 
-    def __init__(self, scenario: Scenario, cluster: Cluster, history: History, display: Display) -> None:
+    def __init__(self, scenario: Scenario, cluster: RealCluster, history: History, display: Display) -> None:
         self.problems: list[str] = []
         self.usage = Usage(cluster, scenario.warmup_s)
         self._clock = RealClock()
@@ -62,7 +62,7 @@ class _Run:
         scenario, cluster = self._scenario, self._cluster
         write_toml(plan := cluster.folder / "scenario.toml", scenario)
         phones = cluster.start_phones(plan, scenario.phones_at_once(scenario.cells), self.start, load_processes)
-        faults = Faults(scenario, cluster, self._clock, self.start, self._history, self._say)
+        faults = FaultSchedule(scenario, cluster, self._clock, self.start, self._history, self._say)
         readback = Readback(cluster.fleet, cluster.admin, cluster.look, self._clock, self._history)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(faults.run())

@@ -11,7 +11,7 @@ import psutil
 from msgspec import Struct
 
 from draftcell.disk.writer import PROGRAM as WRITER
-from draftcell.lab.cluster.fleet import Cluster
+from draftcell.lab.cluster.fleet import RealCluster
 from draftcell.lab.cluster.thread_use import Threads
 from draftcell.lab.report.report import ProcessReport
 from draftcell.server.front import MODULE as FRONT
@@ -41,7 +41,7 @@ class _Sample(Struct):
 
 
 class Usage:
-    def __init__(self, cluster: Cluster, warmup_s: float = 0.0) -> None:
+    def __init__(self, cluster: RealCluster, warmup_s: float = 0.0) -> None:
         self._cluster = cluster
         self._threads = Threads(warmup_s)
         self._samples: dict[str, list[_Sample]] = {}

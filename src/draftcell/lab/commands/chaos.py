@@ -16,7 +16,7 @@ from rich.progress import track
 
 from draftcell.cli.options import within
 from draftcell.errors import UserError
-from draftcell.lab.sim.chaos import CROWD, FLEETS, Outcome, run_seed
+from draftcell.lab.sim.chaos import CROWD, FLEETS, SeedOutcome, run_seed
 from draftcell.lab.sim.findings import Excuse, Harm, most_excused
 
 Seed = Annotated[int, within(0, 2**31 - 1)]
@@ -77,14 +77,14 @@ def chaos(
     sys.exit(1 if failed or overused else 0)
 
 
-def _overused(outcomes: list[Outcome]) -> Iterator[str]:
+def _overused(outcomes: list[SeedOutcome]) -> Iterator[str]:
     for excuse in Excuse:
         seeds, most = sum(bool(each.excused[excuse]) for each in outcomes), most_excused(excuse, len(outcomes))
         if seeds > most:
             yield f"Excused too often, in {seeds:,} seeds where chance explains {most:,}: {excuse}"
 
 
-def _print_findings(outcomes: list[Outcome]) -> None:
+def _print_findings(outcomes: list[SeedOutcome]) -> None:
     kinds = Counter(failure.kind for outcome in outcomes for failure in outcome.failures)
     print("Failures of text: " + ", ".join(f"{kinds[harm]:,} {harm}" for harm in Harm))
     print(f"Others: {kinds['unsafe']:,} unsafe, {kinds['crash']:,} crashed, {kinds['late']:,} late")
@@ -92,13 +92,13 @@ def _print_findings(outcomes: list[Outcome]) -> None:
         print(f"Excused for {sessions:,} sessions: {excuse}")
 
 
-def _runs(seeds: range, jobs: int | None, only: str | None) -> Iterator[Outcome]:
+def _runs(seeds: range, jobs: int | None, only: str | None) -> Iterator[SeedOutcome]:
     with Pool(min(jobs or os.cpu_count() or 1, len(seeds)), signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
         runs, console = pool.imap_unordered(partial(run_seed, only=only), seeds), Console(stderr=True)
         yield from track(runs, "Seeds", len(seeds), console=console, transient=True, disable=not sys.stdout.isatty())
 
 
-def _shown(outcome: Outcome, file: BinaryIO) -> Outcome:
+def _shown(outcome: SeedOutcome, file: BinaryIO) -> SeedOutcome:
     file.write(msgspec.json.encode(outcome) + b"\n")
     for failure in outcome.failures:
         kind = f"TEXT {failure.kind}" if failure.kind in list(Harm) else failure.kind

@@ -19,7 +19,7 @@ from draftcell.lab.commands.model_options import ModelFleet, ModelName, chosen_m
 from draftcell.lab.plan import pooled
 from draftcell.lab.plan.costs import Costs, measure_costs
 from draftcell.lab.plan.riders import KINDS, Kind, Target, most_riders, with_prompts
-from draftcell.lab.plan.texts import Recorder, read_samples, record_samples
+from draftcell.lab.plan.texts import TextRecorder, read_samples, record_samples
 from draftcell.lab.plan.workers import answers
 from draftcell.lab.scenario.spec import Scenario, load_scenario
 from draftcell.models.load import load_drafter, load_tried_verifier
@@ -113,7 +113,9 @@ def plan(
         if samples is not None:
             if drafter and load_drafter(drafter, settings.threads).tokenizer != verifier.tokenizer:
                 raise UserError(f"--drafter {drafter}: its tokenizer is not the model's")
-            recorder = Recorder(verifier.text, partial(load_drafter, drafter, settings.threads) if drafter else None)
+            recorder = TextRecorder(
+                verifier.text, partial(load_drafter, drafter, settings.threads) if drafter else None
+            )
             replies, corpus = await record_samples(samples, system, verifier.text, recorder, folder)
             measured = replace(measured, replies=replies, corpus=corpus)
         return measured, min(MAX_ADMITTED, int(NEW_PART * verifier.cache_sequences))
@@ -133,7 +135,7 @@ def plan(
         print("To see what the server's own guesses add, give --samples.")
 
 
-def _demand(arrivals_s: float | None, zones: int | None, losses: int) -> pooled.Demand | None:
+def _demand(arrivals_s: float | None, zones: int | None, losses: int) -> pooled.FleetDemand | None:
     """None if the plan is for one station."""
     if zones is None:
         if losses > 1:
@@ -145,10 +147,10 @@ def _demand(arrivals_s: float | None, zones: int | None, losses: int) -> pooled.
         raise UserError("--zones needs --arrivals-s, the asks a second of the whole fleet")
     if zones <= losses:
         raise UserError(f"--zones: must be more than --losses, which is {losses}")
-    return pooled.Demand(arrivals_s, zones, losses)
+    return pooled.FleetDemand(arrivals_s, zones, losses)
 
 
-def _print_verifiers(scenario: Scenario, demand: pooled.Demand, processes: int) -> None:
+def _print_verifiers(scenario: Scenario, demand: pooled.FleetDemand, processes: int) -> None:
     busy = pooled.always_busy(scenario, demand)
     print(f"{demand.asks_s:g} asks a second are the work of {busy:.1f} verifiers that are never idle.")
     print(f"With {demand.losses} of {demand.zones} zones lost:")

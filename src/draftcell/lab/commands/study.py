@@ -13,7 +13,7 @@ from rich.progress import track
 from draftcell.errors import UserError
 from draftcell.lab.cluster.processes import interruptible
 from draftcell.lab.sim.world import ViolationError
-from draftcell.lab.study.cache import Cache
+from draftcell.lab.study.cache import RunCache
 from draftcell.lab.study.cells import FULL, QUICK
 from draftcell.lab.study.page import write_page
 from draftcell.lab.study.questions import QUESTIONS
@@ -53,7 +53,7 @@ def study(*questions: str, quick: bool = False, out: Path = Path("study"), jobs:
     effort = QUICK if quick else FULL
     interruptible()
     try:
-        cache = Cache(out / "runs")
+        cache = RunCache(out / "runs")
         samples = sweep(wanted, effort, cache, min(jobs or os.cpu_count() or 1, len(wanted)))
         results = dict(_progress(samples, len(wanted)))
         print(f"The report is {write_page(asked, results, effort, cache.code, out)}")

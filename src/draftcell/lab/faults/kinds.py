@@ -23,8 +23,8 @@ import msgspec
 import psutil
 
 from draftcell.disk.writer import PROGRAM as WRITER
-from draftcell.lab.cluster.fleet import CUT, RIGGED, Cluster
-from draftcell.lab.cluster.processes import Child
+from draftcell.lab.cluster.fleet import CUT, RIGGED, RealCluster
+from draftcell.lab.cluster.processes import LabProcess
 from draftcell.lab.faults import records as fault_records
 from draftcell.lab.scenario.spec import Fault
 from draftcell.lab.scenario.struck import station_of
@@ -35,7 +35,7 @@ GARBLED_BLOCKS = 8
 
 
 class Damage:
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: RealCluster, seed: int) -> None:
         self._cluster = cluster
         self._rng = random.Random(seed)
         self._held: Counter[tuple[str, str]] = Counter()  # by harm and process
@@ -111,9 +111,9 @@ class Damage:
 
     @asynccontextmanager
     async def _down(
-        self, children: list[Child], meanwhile: Callable[[], object] = lambda: None, *, gently: bool = False
+        self, children: list[LabProcess], meanwhile: Callable[[], object] = lambda: None, *, gently: bool = False
     ) -> AsyncIterator[None]:
-        def switch(child: Child) -> Callable[[bool], object]:
+        def switch(child: LabProcess) -> Callable[[bool], object]:
             stop = child.terminate if gently else child.kill
             return lambda down: stop() if down else self._restart(child)
 
@@ -125,7 +125,7 @@ class Damage:
             meanwhile()
             yield
 
-    def _restart(self, child: Child) -> None:
+    def _restart(self, child: LabProcess) -> None:
         child.start()
         if self._held["pause", child.name]:
             child.process.send_signal(signal.SIGSTOP)
@@ -187,7 +187,7 @@ def _replace(data: Path, copies: Path | None) -> None:
 
 
 @contextmanager
-def _writer_paused(server: Child) -> Iterator[None]:
+def _writer_paused(server: LabProcess) -> Iterator[None]:
     with ExitStack() as stack:
         with suppress(psutil.Error):
             for child in psutil.Process(server.process.pid).children():

@@ -7,14 +7,14 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
 
 from draftcell.errors import UserError
-from draftcell.lab.cluster.fleet import FLEET_FILE, LOOK_WITHIN_S, Cluster
+from draftcell.lab.cluster.fleet import FLEET_FILE, LOOK_WITHIN_S, RealCluster
 from draftcell.lab.cluster.processes import DRAFTCELL
 from draftcell.protocol.peer import Record
 from draftcell.records.lineage import decoded
 
 
 @asynccontextmanager
-async def etcd_lost(cluster: Cluster, *, leader_only: bool) -> AsyncIterator[None]:
+async def etcd_lost(cluster: RealCluster, *, leader_only: bool) -> AsyncIterator[None]:
     if (etcd := cluster.etcd) is None:
         raise UserError("this fault needs etcd")
     members = [await etcd.leader()] if leader_only and len(etcd.processes) > 1 else list(etcd.processes)
@@ -26,7 +26,7 @@ async def etcd_lost(cluster: Cluster, *, leader_only: bool) -> AsyncIterator[Non
 
 
 @asynccontextmanager
-async def record_replaced(cluster: Cluster, cell: int, value: bytes | None) -> AsyncIterator[None]:
+async def record_replaced(cluster: RealCluster, cell: int, value: bytes | None) -> AsyncIterator[None]:
     """The repair is the operator's: `draftcell recover`."""
     if cluster.etcd is None:
         if value is None:
@@ -41,7 +41,7 @@ async def record_replaced(cluster: Cluster, cell: int, value: bytes | None) -> A
     await cluster.children.start("recover", *DRAFTCELL, "recover", cell, "--fleet", cluster.folder / FLEET_FILE).ended()
 
 
-async def named_primary(cluster: Cluster, cell: int) -> str | None:
+async def named_primary(cluster: RealCluster, cell: int) -> str | None:
     """The server that the cell's record names, if it has one and the store answers at once."""
     try:
         async with asyncio.timeout(LOOK_WITHIN_S):
@@ -51,18 +51,18 @@ async def named_primary(cluster: Cluster, cell: int) -> str | None:
     return record.primary.name if record else None
 
 
-async def read(cluster: Cluster, cell: int) -> bytes | None:
+async def read(cluster: RealCluster, cell: int) -> bytes | None:
     if cluster.etcd is None:
         return next((row[0] for row in await _sql(cluster, "SELECT value FROM records WHERE cell = ?", cell)), None)
     found = await cluster.etcd.call("kv/range", {"key": _key(cluster, cell)})
     return next((b64decode(entry["value"]) for entry in found.get("kvs", ())), None)
 
 
-def _key(cluster: Cluster, cell: int) -> str:
+def _key(cluster: RealCluster, cell: int) -> str:
     return b64encode(f"{cluster.fleet.records.prefix}cells/{cell}".encode()).decode()
 
 
-async def _sql(cluster: Cluster, statement: str, *values: object) -> list[tuple[bytes]]:
+async def _sql(cluster: RealCluster, statement: str, *values: object) -> list[tuple[bytes]]:
     def run() -> list[tuple[bytes]]:
         with closing(sqlite3.connect(cluster.fleet.records.sqlite, isolation_level=None)) as db:
             return db.execute(statement, values).fetchall()

@@ -43,7 +43,7 @@ class Forwarder:
     def __init__(self) -> None:
         self.clock = Wheel(SLOT_S)
         self.cuts: set[Direction] = set()
-        self.stalled: set[_End] = set()
+        self.stalled: set[_RelayEnd] = set()
 
     def accept(self, route: Route) -> asyncio.Protocol:
         return _Dialler(self, route)
@@ -55,13 +55,13 @@ class Forwarder:
             end.deliver()
 
 
-class _End(asyncio.Protocol):
+class _RelayEnd(asyncio.Protocol):
     """A socket, and the bytes that were read from it but not yet written to the other end."""
 
     transport: asyncio.Transport
 
     def __init__(self, forwarder: Forwarder, direction: Direction, delay_s: float) -> None:
-        self.other: _End | None = None  # until both sockets are open
+        self.other: _RelayEnd | None = None  # until both sockets are open
         self._forwarder = forwarder
         self._direction = direction
         self._delay_s = delay_s
@@ -119,7 +119,7 @@ class _End(asyncio.Protocol):
         self.deliver()
 
 
-class _Dialler(_End):
+class _Dialler(_RelayEnd):
     """The end that opened the connection. Its target is dialled when it first sends something."""
 
     def __init__(self, forwarder: Forwarder, route: Route) -> None:
@@ -139,7 +139,7 @@ class _Dialler(_End):
             await asyncio.sleep(SYN_EVERY_S)
             if self.transport.is_closing():
                 return
-        far = _End(self._forwarder, back, self._delay_s)
+        far = _RelayEnd(self._forwarder, back, self._delay_s)
         try:
             await asyncio.get_running_loop().create_connection(lambda: far, LOOPBACK, self._route.target_port)
         except OSError:

@@ -11,8 +11,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from draftcell.history import History
-from draftcell.lab.cluster.fleet import Cluster
-from draftcell.lab.cluster.leads import Lead
+from draftcell.lab.cluster.fleet import RealCluster
+from draftcell.lab.cluster.leads import CellLeader
 from draftcell.lab.faults.kinds import Damage
 from draftcell.lab.faults.records import named_primary
 from draftcell.lab.scenario.spec import NOT_OF_SERVERS, Fault, Scenario
@@ -24,11 +24,11 @@ AIM_WITHIN_S = 10.0
 WITHOUT_SERVER = {"power_cut", *NOT_OF_SERVERS}
 
 
-class Faults:
+class FaultSchedule:
     def __init__(
         self,
         scenario: Scenario,
-        cluster: Cluster,
+        cluster: RealCluster,
         clock: Clock,
         start: float,
         history: History,
@@ -69,7 +69,7 @@ class Faults:
         primaries = await self._primaries(leads)
         await asyncio.gather(*map(self._strike, faults, servers, copies, [primaries] * len(faults)))
 
-    async def _primaries(self, leads: dict[int, Lead]) -> dict[int, str]:
+    async def _primaries(self, leads: dict[int, CellLeader]) -> dict[int, str]:
         """Who leads each cell. A busy server may not have said so in time, and then the cell's record tells."""
         primaries = {cell: lead.server for cell, lead in leads.items()}
         unknown = [cell for cell in self._scenario.cells if cell not in leads]
@@ -88,7 +88,7 @@ class Faults:
         struck = [f"s{number}" for number in fault.servers]
         return {name: await copy(cell, fresh) for name, cell in cells.items() if name in struck}
 
-    async def _aim(self, faults: list[Fault]) -> tuple[dict[int, Lead], list[str | None]]:
+    async def _aim(self, faults: list[Fault]) -> tuple[dict[int, CellLeader], list[str | None]]:
         """If an earlier fault has left a role empty, wait a while for it to be filled."""
         deadline = self._clock.time() + AIM_WITHIN_S
         while True:

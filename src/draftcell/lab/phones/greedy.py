@@ -17,7 +17,7 @@ EACH_STEP = 20  # of the smaller messages
 LONG_PROMPT_BYTES = 30_000
 
 
-class Greedy:
+class GreedyPhone:
     """Owns one link to one server, which it dials again whenever that closes."""
 
     def __init__(
@@ -55,7 +55,7 @@ class Greedy:
         self._timer = self._clock.call_at(self._clock.time() + STEP_S, self._step)
         self._act()
 
-    def _send(self, message: wire.Message) -> None:
+    def _send(self, message: wire.PhoneMessage) -> None:
         if self._link is None:
             self._link = self._dial(self._url, self)
             self._link.send(wire.encode(wire.Hello(wire.VERSION, self._cell, self._name, prefixes=0)))

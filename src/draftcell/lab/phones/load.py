@@ -22,7 +22,7 @@ FLUSH_EVERY_S = 0.25
 GOODBYE_S = 0.1
 
 
-class Radio:
+class PhoneRadio:
     """Owns which cell's shaper a phone's new connections go through."""
 
     def __init__(self, spec: PhoneSpec, shapers: Mapping[int, Address], credential: str) -> None:
@@ -57,7 +57,7 @@ async def run_phones(
             history.add(start, "prefix", name=name, text=text)
     for spec in specs:
         credential = credentials.issue("phone", str(spec.phone), staff=spec.group.staff)
-        radio = Radio(spec, shapers, credential)
+        radio = PhoneRadio(spec, shapers, credential)
         network = WebSocketNetwork(tls, opener=radio.open)
         riders.append(Rider(spec, scenario, clock, network, urls[spec.cell], credential, history.add, start))
         for at_s, cell in moves(spec, cells, scenario.duration_s):

@@ -11,12 +11,12 @@ from draftcell.engine.probe import probes
 from draftcell.lab.scenario.spec import VerifierSpec
 from draftcell.models.base import NO_LIMIT, Job, Verifier
 from draftcell.models.conformance import run_batch
-from draftcell.settings import Table
+from draftcell.settings import SettingsTable
 
 ROUNDS = 5
 
 
-class Costs(Table, frozen=True, kw_only=True):
+class Costs(SettingsTable, frozen=True, kw_only=True):
     """The file that `measure` writes and `plan` reads. It is also a table of a scenario."""
 
     verifier: VerifierSpec

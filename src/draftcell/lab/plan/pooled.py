@@ -30,7 +30,7 @@ MOST_OVER_LIMIT = 3  # if that many are not enough, something other than verifie
 
 
 @dataclass(frozen=True)
-class Demand:
+class FleetDemand:
     asks_s: float
     zones: int
     losses: int  # the zones that are lost together, which are fewer than a slice has
@@ -48,7 +48,7 @@ class Tried:
         return self.held and self.on_time >= ON_TIME
 
 
-def always_busy(scenario: Scenario, demand: Demand) -> float:
+def always_busy(scenario: Scenario, demand: FleetDemand) -> float:
     """How many verifiers the asks would keep busy if every batch were full, and nothing prefilled twice."""
     if recording := scenario.recording:
         prompt_bytes = fmean(map(len, recording.prompts))
@@ -65,7 +65,7 @@ def _mean(spread: Spread | None) -> float:
     return sum((x1 - x0) * (y0 + y1) / 2 for (x0, y0), (x1, y1) in pairwise(points(spread))) / 100
 
 
-def sizes(busy: float, demand: Demand) -> list[int]:
+def sizes(busy: float, demand: FleetDemand) -> list[int]:
     """The fleets to try, with as many verifiers in each zone. The first is the least whose survivors could keep up."""
     each = [max(ceil(busy / (demand.zones - demand.losses)), 1)]
     while each[-1] < MOST_OVER_LIMIT * each[0]:
@@ -73,12 +73,12 @@ def sizes(busy: float, demand: Demand) -> list[int]:
     return [demand.zones * count for count in each]
 
 
-def try_size(scenario: Scenario, demand: Demand, verifiers: int) -> Tried:
+def try_size(scenario: Scenario, demand: FleetDemand, verifiers: int) -> Tried:
     report = simulate_in_view(f"{verifiers} verifiers", fleet_slice(scenario, demand, verifiers), ControlSettings())
     return Tried(verifiers, report.on_time, report.first_token_s.p99, report.held)
 
 
-def fleet_slice(scenario: Scenario, demand: Demand, verifiers: int) -> Scenario:
+def fleet_slice(scenario: Scenario, demand: FleetDemand, verifiers: int) -> Scenario:
     """Stations with no verifier, whose riders ask once and do not draft. Some zones are soon lost, for good."""
     zones = min(demand.zones, MOST_ZONES)
     asks_s = demand.asks_s * zones / verifiers

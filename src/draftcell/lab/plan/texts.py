@@ -23,7 +23,7 @@ DRAFTERS = 32  # whose steps share a pass
 STEP_WITHIN_S = 120.0
 
 
-class Sample(Struct):
+class SampleText(Struct):
     question: str
     reply: str
 
@@ -34,11 +34,11 @@ class Exchange(Struct):
     reply: list[int]
 
 
-def read_samples(path: Path) -> list[Sample]:
-    return list(read_lines(path, Sample, '{"question": "Next train?", "reply": "At 9:15."}'))
+def read_samples(path: Path) -> list[SampleText]:
+    return list(read_lines(path, SampleText, '{"question": "Next train?", "reply": "At 9:15."}'))
 
 
-class Recorder:
+class TextRecorder:
     """Owns the change of ids: in recorded text, one fixed id ends a reply, so it trades places with the model's."""
 
     def __init__(self, text: Text, new_drafter: Callable[[], RankedDrafter] | None) -> None:
@@ -68,7 +68,7 @@ class Recorder:
         return RecordedReply(self.ids(exchange.prompt), self.ids(reply), guesses, confidences)
 
 
-async def record_samples(path: Path, system: str, text: Text, recorder: Recorder, folder: Path) -> tuple[str, str]:
+async def record_samples(path: Path, system: str, text: Text, recorder: TextRecorder, folder: Path) -> tuple[str, str]:
     """A scenario's `replies` and `corpus`. No question that is asked has a reply in the corpus."""
     samples, encode = read_samples(path), encoder(text)
     questions = sorted({sample.question for sample in samples})
@@ -76,10 +76,10 @@ async def record_samples(path: Path, system: str, text: Text, recorder: Recorder
         raise UserError(f"{path}: it needs at least {1 / HELD_OUT_PART:.0f} different questions")
     asked = set(random.Random(0).sample(questions, count))
 
-    def tokens(sample: Sample) -> list[int]:
+    def tokens(sample: SampleText) -> list[int]:
         return [*encode(sample.reply)[: MAX_REPLY_TOKENS - 1], recorder.end]
 
-    def exchange(sample: Sample) -> Exchange:
+    def exchange(sample: SampleText) -> Exchange:
         chat = [*([ChatMessage("system", system)] if system else []), ChatMessage("user", sample.question)]
         return Exchange(Request(text.chat_prompt(chat), 0, MAX_REPLY_TOKENS), encode(sample.question), tokens(sample))
 

@@ -23,12 +23,12 @@ Job = TypeVar("Job")
 Answer = TypeVar("Answer")
 
 
-class Step(NamedTuple):
+class PlanProgress(NamedTuple):
     what: str
     part: float  # of the simulation's time that has passed
 
 
-_steps: "SimpleQueue[Step] | None" = None  # in a worker, the way to its parent
+_steps: "SimpleQueue[PlanProgress] | None" = None  # in a worker, the way to its parent
 
 
 def simulate_in_view(what: str, scenario: Scenario, control: ControlSettings) -> Report:
@@ -36,7 +36,7 @@ def simulate_in_view(what: str, scenario: Scenario, control: ControlSettings) ->
 
     def tell(t: float) -> None:
         if _steps is not None:
-            _steps.put(Step(what, t / scenario.duration_s))
+            _steps.put(PlanProgress(what, t / scenario.duration_s))
 
     return simulate(scenario, control, progress=tell)
 
@@ -44,14 +44,14 @@ def simulate_in_view(what: str, scenario: Scenario, control: ControlSettings) ->
 def answers(work: Callable[[Job], Answer], jobs: Sequence[Job], processes: int) -> Generator[Answer, None, None]:
     """In the order of the jobs. The bars are off the screen while the caller has an answer, so that it may print."""
     context, bars = get_context("spawn"), _Bars()
-    steps: SimpleQueue[Step] = context.SimpleQueue()
+    steps: SimpleQueue[PlanProgress] = context.SimpleQueue()
     with context.Pool(min(processes, len(jobs)), _start_worker, (steps,)) as pool:
         pending = pool.imap(work, jobs)
         for _ in jobs:
             yield bars.show_until(pending, steps)
 
 
-def _start_worker(steps: "SimpleQueue[Step]") -> None:
+def _start_worker(steps: "SimpleQueue[PlanProgress]") -> None:
     global _steps
     _steps = steps
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent ends its workers
@@ -64,7 +64,7 @@ class _Bars:
         self._console = Console(stderr=True, highlight=False)
         self._running: list[str] = []
 
-    def show_until(self, pending: "IMapIterator[Answer]", steps: "SimpleQueue[Step]") -> Answer:
+    def show_until(self, pending: "IMapIterator[Answer]", steps: "SimpleQueue[PlanProgress]") -> Answer:
         columns = TextColumn("{task.description}"), BarColumn(20), TaskProgressColumn(), TimeRemainingColumn()
         progress = Progress(*columns, console=self._console, transient=True, redirect_stdout=False)
         tasks = {what: progress.add_task(what, total=1) for what in self._running}
@@ -75,7 +75,7 @@ class _Bars:
                 while not steps.empty():
                     self._take(steps.get(), progress, tasks)
 
-    def _take(self, step: Step, progress: Progress, tasks: dict[str, TaskID]) -> None:
+    def _take(self, step: PlanProgress, progress: Progress, tasks: dict[str, TaskID]) -> None:
         if step.what not in tasks:
             self._running.append(step.what)
             tasks[step.what] = progress.add_task(step.what, total=1)

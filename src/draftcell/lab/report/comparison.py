@@ -15,7 +15,7 @@ from draftcell.lab.scenario.spec import Scenario, draw_phones, points
 OWN_YARDSTICK = {"loose": "rounds_own_lengths", "lockstep": "rounds_one_length", "verifier-only": "verifier_only"}
 
 
-class Row(Struct):
+class PolicyRow(Struct):
     run: str
     held: bool
     goodput_tokens_s: float
@@ -29,7 +29,7 @@ class Row(Struct):
 class Comparison(Struct):
     yardstick_tokens_s: dict[str, float]  # over all cells; empty if there is no ceiling
     caveat: str
-    rows: list[Row] = []
+    rows: list[PolicyRow] = []
 
     @classmethod
     def of(cls, scenario: Scenario) -> "Comparison":
@@ -50,7 +50,7 @@ class Comparison(Struct):
 
         shares = share("ceiling"), share(OWN_YARDSTICK.get(report.policy, ""))
         tails = report.slowest_5_percent_tokens_s, report.longest_wait_s, report.first_token_s.p99
-        self.rows.append(Row(run, report.held, report.goodput_tokens_s, *shares, *tails))
+        self.rows.append(PolicyRow(run, report.held, report.goodput_tokens_s, *shares, *tails))
 
 
 def _caveat(scenario: Scenario) -> str:

@@ -17,7 +17,7 @@ TIME_TO_ANSWER_S = 10.0  # an ask made closer than this to the end, or to a faul
 FINAL_S = 20.0
 
 
-class Reader(Struct, array_like=True, gc=False):
+class RiderRequest(Struct, array_like=True, gc=False):
     """One request, as its rider lived through it."""
 
     phone: int
@@ -46,7 +46,7 @@ class Reader(Struct, array_like=True, gc=False):
         self.whole = whole
 
 
-class Outcome(Struct, gc=False):
+class RiderOutcome(Struct, gc=False):
     asked_s: float
     on_time: bool
     whole: bool
@@ -67,7 +67,7 @@ class Punctuality(Struct, kw_only=True):
 
 
 def punctuality(
-    readers: Collection[Reader], left_s: Mapping[int, float], prefilled_tokens: int, scenario: Scenario
+    readers: Collection[RiderRequest], left_s: Mapping[int, float], prefilled_tokens: int, scenario: Scenario
 ) -> Punctuality:
     """`left_s` has when each phone left, if it did."""
     last_ask_s = scenario.duration_s - TIME_TO_ANSWER_S
@@ -94,10 +94,10 @@ def punctuality(
     )
 
 
-def _outcome(reader: Reader, answered_s: float, gone_s: float) -> Outcome:
+def _outcome(reader: RiderRequest, answered_s: float, gone_s: float) -> RiderOutcome:
     left_waiting = not reader.whole and gone_s > reader.runs_out_s
     heard_s = min(answered_s, reader.first_refusal_s)
-    return Outcome(
+    return RiderOutcome(
         asked_s=reader.asked_s,
         on_time=not (reader.kept_waiting or left_waiting),
         whole=reader.whole,

@@ -14,8 +14,8 @@ from msgspec.structs import asdict
 
 from draftcell.lab.check.checker import Checker
 from draftcell.lab.check.darkness import FirstWait
-from draftcell.lab.check.events import KILLS, Event, Load
-from draftcell.lab.check.verdicts import Promise, Verdict
+from draftcell.lab.check.events import KILLS, Event, LoadEvent
+from draftcell.lab.check.verdicts import Promise, PromiseVerdict
 from draftcell.lab.check.waits import LONGEST_WAIT_S, RESUME_WITHIN_S
 from draftcell.lab.report.on_time import READING_TOKENS_S, Punctuality, punctuality
 from draftcell.lab.report.resumes import FaultReport, Worst, fault_reports, worst_by_group
@@ -112,7 +112,7 @@ class Report(Punctuality, kw_only=True):
     refusals_by_reason: dict[str, int]
     refused_phones: int
     put_off: dict[str, int]  # the times that an admitted reply was told to wait, by reason
-    promises: dict[Promise, Verdict]
+    promises: dict[Promise, PromiseVerdict]
     goodput_by_5_s: list[float]  # from the start, with the warm-up
     worst_resumes: dict[str, Worst]  # by group of faults
     faults: list[FaultReport]
@@ -261,7 +261,7 @@ def _unfinished_s(checker: Checker) -> defaultdict[int, list[float]]:
     return times_s
 
 
-def _lateness(loads: list[Load]) -> Times | None:
+def _lateness(loads: list[LoadEvent]) -> Times | None:
     """The worst of each figure over the processes."""
     rows = [(load.late_mean_ms, load.late_p50_ms, load.late_p99_ms, load.late_max_ms) for load in loads]
     worst_s = [round(max(column) / 1000, 5) for column in zip(*rows, strict=True)]

@@ -4,7 +4,7 @@ from math import inf
 
 from msgspec import Struct
 
-from draftcell.lab.check.waits import FROM_REPAIR, HARMLESS, Outage
+from draftcell.lab.check.waits import FROM_REPAIR, HARMLESS, FaultOutage
 from draftcell.lab.report.times import Times
 from draftcell.lab.scenario.spec import PhoneSpec
 
@@ -40,7 +40,7 @@ class Worst(Struct):
     longest_wait_s: float
 
 
-def fault_reports(outages: list[Outage], phones: list[PhoneSpec]) -> list[FaultReport]:
+def fault_reports(outages: list[FaultOutage], phones: list[PhoneSpec]) -> list[FaultReport]:
     return [_fault(outage, _group(outage, outages), phones) for outage in outages]
 
 
@@ -57,7 +57,7 @@ def worst_by_group(faults: list[FaultReport]) -> dict[str, Worst]:
     }
 
 
-def _group(outage: Outage, outages: list[Outage]) -> str:
+def _group(outage: FaultOutage, outages: list[FaultOutage]) -> str:
     fault = outage.fault
     for other in outages:
         near = other is not outage and (other.fault.cell == fault.cell or fault.servers or other.fault.servers)
@@ -72,7 +72,7 @@ def _group(outage: Outage, outages: list[Outage]) -> str:
     return next((name for name, kinds in GROUPS.items() if fault.kind in kinds), "other")
 
 
-def _fault(outage: Outage, group: str, phones: list[PhoneSpec]) -> FaultReport:
+def _fault(outage: FaultOutage, group: str, phones: list[PhoneSpec]) -> FaultReport:
     fault = outage.fault
     from_s = fault.t if outage.counted_from_s == inf else outage.counted_from_s
     # An ack that was already on its way says nothing about resuming, so each phone's last wait to begin in time counts.

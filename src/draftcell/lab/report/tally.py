@@ -6,9 +6,9 @@ from math import ceil
 from msgspec import Struct
 
 from draftcell.lab.check.darkness import FirstWait
-from draftcell.lab.check.events import KILLS, Batch
-from draftcell.lab.check.replies import Reply
-from draftcell.lab.report.on_time import Reader
+from draftcell.lab.check.events import KILLS, BatchEvent
+from draftcell.lab.check.replies import CheckedReply
+from draftcell.lab.report.on_time import RiderRequest
 from draftcell.lab.scenario.spec import Scenario
 
 WINDOW_S = 5.0
@@ -45,20 +45,20 @@ class Tally:
         self.refusals: Counter[int] = Counter()
         self.reasons: Counter[str] = Counter()  # of those refusals
         self.put_off: Counter[str] = Counter()  # why admitted replies were told to wait
-        self.readers: dict[str, Reader] = {}  # by session
+        self.readers: dict[str, RiderRequest] = {}  # by session
         self.left_s: dict[int, float] = {}
         self.cells_with_shares: set[int] = set()
         self.work: defaultdict[int, Work] = defaultdict(Work)
         # For each cell, how the number of admitted phones changed on the way to each whole second.
         self.seat_changes: defaultdict[int, list[int]] = defaultdict(lambda: [0] * self._seconds)
 
-    def asked(self, reply: Reply, t: float) -> None:
-        self.readers.setdefault(reply.session, Reader(reply.phone, t, reply.prompt_tokens))
+    def asked(self, reply: CheckedReply, t: float) -> None:
+        self.readers.setdefault(reply.session, RiderRequest(reply.phone, t, reply.prompt_tokens))
 
-    def admitted(self, reply: Reply) -> None:
+    def admitted(self, reply: CheckedReply) -> None:
         self.readers[reply.session].admitted = True
 
-    def shown(self, reply: Reply, t: float, tokens: int, first: bool) -> None:
+    def shown(self, reply: CheckedReply, t: float, tokens: int, first: bool) -> None:
         self.readers[reply.session].read(t, tokens, reply.shown >= reply.length)
         if first:
             self.first_tokens_s.append((reply.phone, (reply.cell, reply.asked_s, t)))
@@ -71,7 +71,7 @@ class Tally:
                     self.tokens_before_fault[reply.cell] += tokens
                     self.phone_tokens_before_fault[reply.phone] += tokens
 
-    def refused(self, reply: Reply, t: float, reason: str) -> None:
+    def refused(self, reply: CheckedReply, t: float, reason: str) -> None:
         self.readers[reply.session].refused(t)
         self.reasons[reason] += 1
         self.refusals[reply.phone] += 1
@@ -82,7 +82,7 @@ class Tally:
         if ceil(t) < self._seconds:
             self.seat_changes[cell][max(ceil(t), 0)] += change
 
-    def batch(self, batch: Batch) -> None:
+    def batch(self, batch: BatchEvent) -> None:
         work = self.work[batch.server]
         work.prefilled_in_all += batch.prefilled
         work.busy_s += max(min(batch.end, self._to_s) - max(batch.t, self._from_s), 0)

@@ -30,7 +30,7 @@ from draftcell.settings import (
     Name,
     OwnVerifier,
     ServerSettings,
-    Table,
+    SettingsTable,
     TokenLimit,
 )
 from draftcell.tomlfile import read_toml
@@ -135,7 +135,7 @@ def random_text(size_bytes: int, rng: random.Random) -> str:
     return rng.randbytes(size_bytes).translate(_LETTERS).decode()
 
 
-def _check_spreads(table: Table) -> None:
+def _check_spreads(table: SettingsTable) -> None:
     for key, (least, most) in _SPREAD_RANGES.items():
         if (spread := getattr(table, key, None)) is None:
             continue
@@ -145,7 +145,7 @@ def _check_spreads(table: Table) -> None:
             raise ValueError(f"{key}: every value must be from {least} to {most}")
 
 
-class VerifierSpec(Table, frozen=True, kw_only=True):
+class VerifierSpec(SettingsTable, frozen=True, kw_only=True):
     max_batch: BatchSize
     fixed_ms: Milliseconds
     per_sequence_ms: Milliseconds = 0.0
@@ -156,7 +156,7 @@ class VerifierSpec(Table, frozen=True, kw_only=True):
     cache_tokens: TokenLimit | None = None
 
 
-class StationSpec(Table, frozen=True, kw_only=True):
+class StationSpec(SettingsTable, frozen=True, kw_only=True):
     """A server that differs from the rest."""
 
     server: ServerNumber
@@ -166,13 +166,13 @@ class StationSpec(Table, frozen=True, kw_only=True):
     site_disk: bool = False  # as in `CellSettings`, which says what it gains, why it is off, and when to turn it on
 
 
-class UplinkSpec(Table, frozen=True, kw_only=True):
+class UplinkSpec(SettingsTable, frozen=True, kw_only=True):
     capacity_mbit_s: Annotated[float, Meta(gt=0, le=1e6)]
     bytes_per_draft_token: Annotated[int, Meta(ge=0, le=65_536)] = 0
     packet_overhead_bytes: Annotated[int, Meta(ge=0, le=1400)] = 52
 
 
-class Group(Table, frozen=True, kw_only=True):
+class Group(SettingsTable, frozen=True, kw_only=True):
     cell: CellId = 0
     cells: Annotated[int, Meta(ge=1, le=1000)] = 1  # `count` phones in each of this many cells, from `cell` up
     count: Annotated[int, Meta(ge=0, le=MOST_PHONES)]
@@ -209,7 +209,7 @@ class Group(Table, frozen=True, kw_only=True):
         return self.count * min(busiest, 1)
 
 
-class Fault(Table, frozen=True, kw_only=True):
+class Fault(SettingsTable, frozen=True, kw_only=True):
     at_s: Seconds
     kind: FaultKind
     target: Target = "primary"
@@ -228,7 +228,7 @@ class Fault(Table, frozen=True, kw_only=True):
             raise ValueError("servers: names one twice")
 
 
-class RandomFaults(Table, frozen=True, kw_only=True):
+class RandomFaults(SettingsTable, frozen=True, kw_only=True):
     """Faults one after another, drawn from the scenario's seed. Each kind comes once before any comes again."""
 
     kinds: Annotated[tuple[FaultKind, ...], Meta(min_length=1)]
@@ -239,7 +239,7 @@ class RandomFaults(Table, frozen=True, kw_only=True):
         _check_spreads(self)
 
 
-class Scenario(Table, frozen=True, kw_only=True):
+class Scenario(SettingsTable, frozen=True, kw_only=True):
     seed: Annotated[int, Meta(ge=0, le=MOST_SEED)]
     duration_s: Annotated[float, Meta(gt=0, le=LONGEST_S)]
     warmup_s: Seconds = 0.0

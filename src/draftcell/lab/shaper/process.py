@@ -15,7 +15,7 @@ from draftcell.history import History
 from draftcell.lab.phones.lateness import SLOT_S, Lateness
 from draftcell.lab.shaper.preamble import Address, parse_address, preamble_decoder
 from draftcell.lab.shaper.proxy import PhoneEnd
-from draftcell.lab.shaper.uplink import Pipe, Uplink
+from draftcell.lab.shaper.uplink import Pipe, RadioUplink
 from draftcell.net.wheel import Wheel
 from draftcell.settings import Fleet
 from draftcell.uplink.control_port import ControlPort
@@ -34,7 +34,7 @@ class Shaper:
         self._cell = cell
         self._credentials = self._listener.security.credentials
         self._clock = Wheel(SLOT_S)
-        self._uplink = Uplink(self._listener.settings, self._clock)
+        self._uplink = RadioUplink(self._listener.settings, self._clock)
         self._table = ControlPort(cell, self._uplink, self._record)
         self._phones: set[PhoneEnd] = set()
         self._on_air, self._silent = True, False

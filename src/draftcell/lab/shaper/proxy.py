@@ -18,11 +18,11 @@ CLOSE_WITHIN_S = 5.0
 Route = Callable[[bytes], tuple[Pipe, Address, bool] | None]
 
 
-class _End(asyncio.Protocol):
+class _ProxyEnd(asyncio.Protocol):
     """A socket, and the bytes that were read from it but have not yet arrived at the other end."""
 
     transport: asyncio.Transport
-    other: "_End"
+    other: "_ProxyEnd"
     pipe: Pipe
 
     def __init__(self) -> None:
@@ -64,7 +64,7 @@ class _End(asyncio.Protocol):
             asyncio.get_running_loop().call_later(CLOSE_WITHIN_S, self.transport.abort)
 
 
-class _ServerEnd(_End):
+class _ServerEnd(_ProxyEnd):
     def __init__(self, phone: "PhoneEnd") -> None:
         super().__init__()
         self.other, self.pipe = phone, phone.pipe
@@ -83,7 +83,7 @@ class _ServerEnd(_End):
         self.pipe.down(self.other.close)
 
 
-class PhoneEnd(_End):
+class PhoneEnd(_ProxyEnd):
     other: _ServerEnd
 
     def __init__(self, route: Route, everyone: set["PhoneEnd"], off_air: bool) -> None:

@@ -55,7 +55,7 @@ class Pipe:
     __slots__ = ("airtime_per_byte_s", "closed", "delay_s", "fading", "phone", "queue", "sent_bytes", "uplink")
 
     def __init__(
-        self, uplink: "Uplink", phone: str, airtime_per_byte_s: float, delay_s: float, fading: Fading | None
+        self, uplink: "RadioUplink", phone: str, airtime_per_byte_s: float, delay_s: float, fading: Fading | None
     ) -> None:
         self.uplink = uplink
         self.fading = fading
@@ -96,7 +96,7 @@ class _Sender:
         self.turn = 0  # names its one live entry in the heaps
 
 
-class Uplink:
+class RadioUplink:
     def __init__(self, cell: CellSettings, clock: Clock) -> None:
         self._cell = cell
         self._clock = clock

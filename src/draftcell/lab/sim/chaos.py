@@ -27,7 +27,7 @@ from msgspec.json import decode
 from msgspec.structs import replace
 
 from draftcell.lab.check.checker import BASELINES, Checker
-from draftcell.lab.phones.greedy import Greedy
+from draftcell.lab.phones.greedy import GreedyPhone
 from draftcell.lab.scenario.overrides import overridden
 from draftcell.lab.scenario.spec import LONGEST_S, Group, Scenario, StationSpec, UplinkSpec, VerifierSpec, draw_phones
 from draftcell.lab.sim import switching
@@ -61,7 +61,7 @@ CALL_S = 2e-6  # as on a real core
 CACHED_TEXT_TOKENS = 800  # the longest prompt and reply in a fleet with a cache
 
 
-class Run(Struct, frozen=True):
+class RunKind(Struct, frozen=True):
     """What kind of fleet to draw, and what kind of faults."""
 
     orderly: bool
@@ -79,61 +79,61 @@ class Run(Struct, frozen=True):
 
 
 SECOND_RUNS = {  # and the share of seeds that have each
-    Run(orderly=True, policies=PROMISING): 0.50,
-    Run(orderly=True, crowded=True, policies=PROMISING): 0.06,
-    Run(orderly=False, crowded=True): 0.02,
+    RunKind(orderly=True, policies=PROMISING): 0.50,
+    RunKind(orderly=True, crowded=True, policies=PROMISING): 0.06,
+    RunKind(orderly=False, crowded=True): 0.02,
     None: 0.42,
 }
 THIRD_RUNS = {
-    Run(orderly=True, cached=True, policies=PROMISING): 0.15,
-    Run(orderly=False, cached=True): 0.10,
-    Run(orderly=False, cached=True, wide=True): 0.02,
+    RunKind(orderly=True, cached=True, policies=PROMISING): 0.15,
+    RunKind(orderly=False, cached=True): 0.10,
+    RunKind(orderly=False, cached=True, wide=True): 0.02,
     None: 0.73,
 }
 WAVERING_RUNS = {
-    Run(orderly=False, wavering=True): 0.20,
-    Run(orderly=False, cached=True, wavering=True): 0.05,
+    RunKind(orderly=False, wavering=True): 0.20,
+    RunKind(orderly=False, cached=True, wavering=True): 0.05,
     None: 0.75,
 }
 SWITCHING_RUNS = {
-    Run(orderly=True, switching=True, policies=PROMISING): 0.06,
-    Run(orderly=True, cached=True, switching=True, policies=PROMISING): 0.03,
-    Run(orderly=False, switching=True): 0.08,
-    Run(orderly=False, cached=True, switching=True): 0.03,
+    RunKind(orderly=True, switching=True, policies=PROMISING): 0.06,
+    RunKind(orderly=True, cached=True, switching=True, policies=PROMISING): 0.03,
+    RunKind(orderly=False, switching=True): 0.08,
+    RunKind(orderly=False, cached=True, switching=True): 0.03,
     None: 0.80,
 }
 HUB_RUNS = {
-    Run(orderly=True, hub=True, policies=PROMISING): 0.08,
-    Run(orderly=True, cached=True, hub=True, policies=PROMISING): 0.06,
-    Run(orderly=False, hub=True): 0.08,
-    Run(orderly=False, cached=True, hub=True): 0.08,
+    RunKind(orderly=True, hub=True, policies=PROMISING): 0.08,
+    RunKind(orderly=True, cached=True, hub=True, policies=PROMISING): 0.06,
+    RunKind(orderly=False, hub=True): 0.08,
+    RunKind(orderly=False, cached=True, hub=True): 0.08,
     None: 0.70,
 }
 SITED_RUNS = {
-    Run(orderly=False, wavering=True, sited=True): 0.25,
-    Run(orderly=False, cached=True, sited=True): 0.05,
-    Run(orderly=True, sited=True, policies=PROMISING): 0.10,
+    RunKind(orderly=False, wavering=True, sited=True): 0.25,
+    RunKind(orderly=False, cached=True, sited=True): 0.05,
+    RunKind(orderly=True, sited=True, policies=PROMISING): 0.10,
     None: 0.60,
 }
 NOTICED_RUNS = {
-    Run(orderly=True, noticed=True, policies=PROMISING): 0.03,
-    Run(orderly=True, cached=True, noticed=True, policies=PROMISING): 0.05,
-    Run(orderly=True, cached=True, noticed=True, hub=True, policies=PROMISING): 0.02,
-    Run(orderly=False, cached=True, noticed=True): 0.04,
-    Run(orderly=False, noticed=True, switching=True): 0.01,
+    RunKind(orderly=True, noticed=True, policies=PROMISING): 0.03,
+    RunKind(orderly=True, cached=True, noticed=True, policies=PROMISING): 0.05,
+    RunKind(orderly=True, cached=True, noticed=True, hub=True, policies=PROMISING): 0.02,
+    RunKind(orderly=False, cached=True, noticed=True): 0.04,
+    RunKind(orderly=False, noticed=True, switching=True): 0.01,
     None: 0.85,
 }
 BUSY_RUNS = {
-    Run(orderly=True, busy=True, policies=PROMISING): 0.04,
-    Run(orderly=True, crowded=True, busy=True, policies=PROMISING): 0.01,
-    Run(orderly=False, busy=True): 0.05,
+    RunKind(orderly=True, busy=True, policies=PROMISING): 0.04,
+    RunKind(orderly=True, crowded=True, busy=True, policies=PROMISING): 0.01,
+    RunKind(orderly=False, busy=True): 0.05,
     None: 0.90,
 }
 ZONED_RUNS = {
-    Run(orderly=True, zoned=True, policies=PROMISING): 0.06,
-    Run(orderly=True, cached=True, zoned=True, policies=PROMISING): 0.12,
-    Run(orderly=False, zoned=True, wavering=True): 0.06,
-    Run(orderly=False, cached=True, zoned=True): 0.06,
+    RunKind(orderly=True, zoned=True, policies=PROMISING): 0.06,
+    RunKind(orderly=True, cached=True, zoned=True, policies=PROMISING): 0.12,
+    RunKind(orderly=False, zoned=True, wavering=True): 0.06,
+    RunKind(orderly=False, cached=True, zoned=True): 0.06,
     None: 0.70,
 }
 LATER_RUNS = {"second": SECOND_RUNS, "third": THIRD_RUNS, "wavering": WAVERING_RUNS, "hub": HUB_RUNS}
@@ -143,16 +143,16 @@ LATER_RUNS |= {"zones": ZONED_RUNS}
 FLEETS = ("first", *LATER_RUNS, "restores", *(draw.__name__ for draw in PRESSURES))
 
 
-class Failure(Struct):
+class ChaosFailure(Struct):
     fleet: str
     kind: str  # a `Harm` to text, "unsafe" for any other rule of safety, "late", or "crash"
     what: str
 
 
-class Outcome(Struct):
+class SeedOutcome(Struct):
     seed: int
     failure: str = ""  # the first
-    failures: list[Failure] = []  # for each fleet, at most one that is late and one that is not
+    failures: list[ChaosFailure] = []  # for each fleet, at most one that is late and one that is not
     excused: Counter[str] = Counter()  # sessions, by what no design could have done better
     faults: Counter[str] = Counter()
     epochs: int = 0
@@ -163,7 +163,7 @@ class Outcome(Struct):
     fleet: str = ""  # the first that failed, or else the last that ran
 
 
-def run_seed(seed: int, narrate: Callable[[str], object] | None = None, only: str | None = None) -> Outcome:
+def run_seed(seed: int, narrate: Callable[[str], object] | None = None, only: str | None = None) -> SeedOutcome:
     """`only` names one of `FLEETS`. Any exception from the core counts as a failure, as it would stop a real server."""
     storm, log = Storm(seed, narrate), logging.getLogger("draftcell")
     handler, level = _Narrator(storm), log.level
@@ -179,7 +179,7 @@ def run_seed(seed: int, narrate: Callable[[str], object] | None = None, only: st
 
 class Storm:
     def __init__(self, seed: int, narrate: Callable[[str], object] | None) -> None:
-        self.outcome = Outcome(seed, faults=Counter(), excused=Counter())
+        self.outcome = SeedOutcome(seed, faults=Counter(), excused=Counter())
         self.trial: Trial | None = None
         self._narrate = narrate
         self._rng = random.Random(f"storm/{seed}")
@@ -191,7 +191,7 @@ class Storm:
     def run(self, only: str | None = None) -> None:
         """Each fleet has a random stream of its own, so it runs alone just as it does among the others."""
         if only in (None, "first"):
-            self._try("first", partial(self._run, Run(orderly=self._rng.random() < 0.15)))
+            self._try("first", partial(self._run, RunKind(orderly=self._rng.random() < 0.15)))
         for name, runs in LATER_RUNS.items():
             self._rng = random.Random(f"{name}/{self.outcome.seed}")
             if (run := self._rng.choices(list(runs), list(runs.values()))[0]) and only in (None, name):
@@ -212,15 +212,15 @@ class Storm:
         try:
             run()
         except ViolationError as error:
-            self.outcome.failures.append(Failure(fleet, error.kind, str(error)))
+            self.outcome.failures.append(ChaosFailure(fleet, error.kind, str(error)))
         except Exception:
-            self.outcome.failures.append(Failure(fleet, "crash", traceback.format_exc(limit=-4)))
+            self.outcome.failures.append(ChaosFailure(fleet, "crash", traceback.format_exc(limit=-4)))
         for first in self.outcome.failures[:1]:
             self.outcome.fleet, self.outcome.failure = first.fleet, first.what
         if self.trial is not None:
             self.outcome.excused.update({str(excuse): len(each) for excuse, each in self.trial.excused.items()})
 
-    def _run(self, run: Run) -> None:
+    def _run(self, run: RunKind) -> None:
         rng, outcome, orderly = self._rng, self.outcome, run.orderly
         seed = outcome.seed
         scenario, hardware = _draw_scenario(rng, seed, orderly), _draw_hardware(rng, orderly)
@@ -260,7 +260,7 @@ class Storm:
             try:
                 self._count(trial, trial.conclude(self._strike(run, trial, strikes)))
             except LateError as error:  # the last checks of text are made all the same
-                outcome.failures.append(Failure(outcome.fleet, error.kind, str(error)))
+                outcome.failures.append(ChaosFailure(outcome.fleet, error.kind, str(error)))
                 strikes.call_off()
                 trial.conclude_text()
                 if not trial.whole():
@@ -271,7 +271,7 @@ class Storm:
                 custody.await_expiry()
         outcome.waits_judged |= orderly and control.policy not in BASELINES
 
-    def _strike(self, run: Run, trial: Trial, strikes: Strikes) -> float:
+    def _strike(self, run: RunKind, trial: Trial, strikes: Strikes) -> float:
         """Returns the time from which waits count."""
         rng, waits_from_s = self._rng, 0.0
         trial.run_for(rng.uniform(1, 3) + run.crowded * CROWD_JOINS_S + run.cached * rng.uniform(0, 12))
@@ -309,7 +309,7 @@ class Storm:
         if pressure.greedy:
             spec = replace(draw_phones(scenario)[0], phone=-1, channel=1.0)
             url = trial.fleet.phone_url(trial.fleet.servers[trial.primary().number])
-            Greedy(trial.world, partial(trial.stations[0].dial, spec), url, 0, str(spec.phone), pressure.greedy)
+            GreedyPhone(trial.world, partial(trial.stations[0].dial, spec), url, 0, str(spec.phone), pressure.greedy)
         trial.run_for(pressure.for_s / 2)
         checker = trial.conclude(outsiders=bool(pressure.greedy))
         if checker.waits.handovers and not scenario.faults:

@@ -14,8 +14,8 @@ from draftcell.lab.scenario.moves import moves
 from draftcell.lab.scenario.spec import PhoneSpec, Scenario, draw_phones
 from draftcell.lab.sim.machine import Hardware, Machine
 from draftcell.lab.sim.network import Backhaul
-from draftcell.lab.sim.publisher import Publisher
-from draftcell.lab.sim.radio import Handset, Station
+from draftcell.lab.sim.publisher import NoticePublisher
+from draftcell.lab.sim.radio import Handset, SimShaper
 from draftcell.lab.sim.records import RecordStore
 from draftcell.lab.sim.world import LateError, World
 from draftcell.protocol.peer import Member, Record
@@ -36,7 +36,7 @@ class Cluster:
         self.backhaul = Backhaul(self.world, hardware.hop_s + scenario.station_round_trip_ms / 2000, hardware.jitter_s)
         self.store = RecordStore(self.world, hardware.record_s)
         self.machines: dict[str, Machine] = {}
-        self.stations: dict[int, Station] = {}
+        self.stations: dict[int, SimShaper] = {}
         self.riders: dict[int, Rider] = {}
         self.rows: list[dict[str, Any]] = []  # the history, in the order written and by the world's clock
         self.on_machine: Callable[[Machine], object] = lambda machine: None
@@ -59,7 +59,7 @@ class Cluster:
         for name, text in self.scenario.prefixes.items():
             self.note(self.start_s, "prefix", name=name, text=text)
         for cell in self.stations:
-            Publisher(self, cell)
+            NoticePublisher(self, cell)
         for spec in draw_phones(self.scenario):
             if spec.cell in self.stations:
                 self.add_rider(spec)
@@ -71,7 +71,7 @@ class Cluster:
         self.fleet = fleet
         for cell in fleet.cells:
             if cell.id not in self.stations:
-                self.stations[cell.id] = Station(cell, fleet.url(cell.shaper or ""), self.backhaul, self.note)
+                self.stations[cell.id] = SimShaper(cell, fleet.url(cell.shaper or ""), self.backhaul, self.note)
         for machine in self.machines.values():
             self.call(machine, partial(machine.node.reload, fleet))
             self.call(machine, partial(machine.load_corpus, fleet))

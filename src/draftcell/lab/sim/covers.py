@@ -17,7 +17,7 @@ from draftcell.protocol.peer import Confirm, Member, Record, Write
 
 
 @dataclass
-class Offer:
+class CoverOffer:
     reserve: Member | None
     since: int  # the first write that named it
     taken_by: Member | None = None
@@ -27,7 +27,7 @@ class Covers:
     """Owns the latest offer that each primary has made to each standby."""
 
     def __init__(self) -> None:
-        self._offers: dict[tuple[int, int, Member, str], Offer] = {}  # by cell, epoch, primary and standby
+        self._offers: dict[tuple[int, int, Member, str], CoverOffer] = {}  # by cell, epoch, primary and standby
 
     def read(self, cell: int, record: Record) -> Record:
         """The record, as if it named the reserve that its only standby has agreed to."""
@@ -56,7 +56,7 @@ class Covers:
         key = write.cell, write.epoch, write.record.primary, standby.name
         last = self._offers.get(key)
         if last is None or (last.reserve != write.cover and last.since < write.seq):
-            self._offers[key] = Offer(write.cover, write.seq)
+            self._offers[key] = CoverOffer(write.cover, write.seq)
 
     def _confirmed(self, primary: Machine, greeting: bytes, confirm: Confirm) -> None:
         standby = greetings.decode(greeting).sender

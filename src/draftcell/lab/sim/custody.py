@@ -20,13 +20,13 @@ from operator import ne
 
 from draftcell.lab.sim.disk import CellContents, Contents, Replies, Texts, in_step_epoch, logged
 from draftcell.lab.sim.doubts import Doubts
-from draftcell.lab.sim.erasures import Erasure
+from draftcell.lab.sim.erasures import EraseRun
 from draftcell.lab.sim.expiry import Expiry
 from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.later_replies import LaterReplies
 from draftcell.lab.sim.ledger import Debt
 from draftcell.lab.sim.machine import Machine
-from draftcell.lab.sim.memory import Memory
+from draftcell.lab.sim.memory import DiskKnowledge
 from draftcell.lab.sim.served import primaries
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol.peer import Progress
@@ -157,7 +157,7 @@ class Custody:
         saved = (_text_on(machine, cell, session) for machine in self._trial.machines.values())
         return any(each and text[: len(each)] == each for each in saved)
 
-    def erased(self, erasure: Erasure) -> None:
+    def erased(self, erasure: EraseRun) -> None:
         """The command has said that no folder holds those sessions."""
         for holder, held in self._holdings(erasure.hearers).items():
             if left := erasure.left_in(held):
@@ -255,7 +255,7 @@ class Custody:
             self._replaced(cell, session, text, Harm.WRONG, f"{what} with other tokens in place {tokens}")
 
 
-def _survives(session: bytes, holdings: list[tuple[Memory, Texts]], debt: Debt) -> bool:
+def _survives(session: bytes, holdings: list[tuple[DiskKnowledge, Texts]], debt: Debt) -> bool:
     return any(memory.reaches(debt.slot) and debt.met_by(texts.get(session)) for memory, texts in holdings)
 
 

@@ -6,7 +6,7 @@ from functools import partial
 from typing import NamedTuple, Self, TypeVar
 
 from draftcell.cell.former import Candidates, FormerCandidates
-from draftcell.lab.sim.memory import Memory
+from draftcell.lab.sim.memory import DiskKnowledge
 from draftcell.lab.sim.world import Callback, Process, World
 from draftcell.ports import ArchiveChange, Compaction, Stored, Totals
 from draftcell.protocol.peer import OPERATOR, Piece, Rank, encode
@@ -66,7 +66,7 @@ class CellContents:
         self.erasures = b""  # only at `ERASURES`
         self.candidates: Candidates = {}  # only at `CANDIDATES`
         self.intact = True
-        self.memory = Memory()
+        self.memory = DiskKnowledge()
 
     @property
     def entries(self) -> list[bytes]:
@@ -130,7 +130,7 @@ def in_step_epoch(contents: CellContents) -> int:
     return max((standing.progress[0] for standing in logged(contents.entries, log_format.Standing)), default=0)
 
 
-class Write(NamedTuple):
+class UnsyncedWrite(NamedTuple):
     cell: int
     entries: list[bytes]
     compaction: Compaction | None
@@ -148,8 +148,8 @@ class Folder:
         self._world = world
         self._process = Process(world)
         self._stuck = 0
-        self._queued: list[Write] = []
-        self._syncing: list[Write] = []
+        self._queued: list[UnsyncedWrite] = []
+        self._syncing: list[UnsyncedWrite] = []
 
     @property
     def size_bytes(self) -> int:
@@ -205,11 +205,11 @@ class Folder:
         return self.contents.setdefault(cell, CellContents())
 
     def append(self, cell: int, entries: list[bytes], done: Callback) -> None:
-        self._queued.append(Write(cell, entries, None, done))
+        self._queued.append(UnsyncedWrite(cell, entries, None, done))
         self._start()
 
     def compact(self, cell: int, entries: list[bytes], compaction: Compaction, done: Callback) -> None:
-        self._queued.append(Write(cell, entries, compaction, done))
+        self._queued.append(UnsyncedWrite(cell, entries, compaction, done))
         self._start()
 
     unread = False
@@ -229,7 +229,7 @@ class Folder:
             self._syncing, self._queued = self._queued, []
             self._world.after(self.sync_s * self._world.rng.uniform(0.5, 1.5), partial(self._finish, self._syncing))
 
-    def _finish(self, group: list[Write]) -> None:
+    def _finish(self, group: list[UnsyncedWrite]) -> None:
         if group is not self._syncing:
             return
         self._syncing = []
@@ -240,7 +240,7 @@ class Folder:
         for write in group:
             process.run(self, write.done)
 
-    def _land(self, write: Write) -> None:
+    def _land(self, write: UnsyncedWrite) -> None:
         contents, compaction = self.contents.get(write.cell) or self.archive(write.cell), write.compaction
         if write.cell == ERASURES:
             contents.erasures += write.entries[0]

@@ -22,7 +22,7 @@ from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_TYPE
 
 
-class Named(NamedTuple):
+class NamedResume(NamedTuple):
     resume: Resume
     served_s: float  # the cell's, when she was told to wait
     savers: set[Machine]
@@ -30,7 +30,7 @@ class Named(NamedTuple):
 
 class Doubts:
     def __init__(self, trial: Trial, text_on: Callable[[Machine, int, bytes], list[int] | None]) -> None:
-        self.waits: dict[tuple[int, bytes], Named] = {}  # by cell and session
+        self.waits: dict[tuple[int, bytes], NamedResume] = {}  # by cell and session
         self._trial = trial
         self._text_on = text_on
         self._shown_in: dict[tuple[int, bytes], object] = {}
@@ -104,4 +104,4 @@ class Doubts:
             owed = self._awaited(*key) or trial.ledger.kept(*key, trial.world.now)
             if owed and (debt := trial.ledger.debts[key[0]].get(resume.session)) and debt.length >= resume.position:
                 savers = set(in_step(trial, key[0]))
-                self.waits[key] = Named(resume, trial.ledger.served.seconds(key[0], trial.world.now), savers)
+                self.waits[key] = NamedResume(resume, trial.ledger.served.seconds(key[0], trial.world.now), savers)

@@ -6,12 +6,12 @@ from itertools import pairwise
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import ERASURES, Contents, Texts
 from draftcell.lab.sim.machine import Machine
-from draftcell.lab.sim.memory import Memory
+from draftcell.lab.sim.memory import DiskKnowledge
 
 Quirk = tuple[int, int]  # a token that an engine drew at random, and the next. A text that is made again lacks it.
 
 
-class Erasure:
+class EraseRun:
     """One run of the command."""
 
     def __init__(self, cluster: Cluster, phone: str, packed: bytes, earlier: set[bytes]) -> None:
@@ -65,10 +65,10 @@ def _known(machine: Machine) -> frozenset[object]:
 
 
 def _note(machine: Machine, erasures: frozenset[object]) -> None:
-    machine.folder.archive(ERASURES).memory = Memory(erasures=_known(machine) | erasures)
+    machine.folder.archive(ERASURES).memory = DiskKnowledge(erasures=_known(machine) | erasures)
 
 
-class Erasures(list[Erasure]):
+class EraseRuns(list[EraseRun]):
     def __init__(self, cluster: Cluster, quirks: set[Quirk]) -> None:
         super().__init__()
         self.exposed: set[bytes] = set()  # the sessions that one of them may take
@@ -76,10 +76,10 @@ class Erasures(list[Erasure]):
         self._quirks = quirks
         self._owners: dict[bytes, str] = {}
 
-    def begin(self, phone: str, packed: bytes = b"") -> Erasure:
+    def begin(self, phone: str, packed: bytes = b"") -> EraseRun:
         earlier = {session for session, owner in self._owners.items() if owner == phone}
         self.exposed.update(earlier)
-        self.append(erasure := Erasure(self._cluster, phone, packed, earlier))
+        self.append(erasure := EraseRun(self._cluster, phone, packed, earlier))
         texts = (self._cluster.taken(session) for session in erasure.sessions if self._quirks)
         erasure.quirks = {pair for text in texts for pair in pairwise(text) if pair in self._quirks}
         return erasure
@@ -117,5 +117,5 @@ class Erasures(list[Erasure]):
     def _reached(self, machine: Machine, cell: int, session: bytes) -> list[bool]:
         return [bool(each.packed) and each.packed in machine.node_for(cell).erasures for each in self.of(session)]
 
-    def of(self, session: bytes) -> Iterable[Erasure]:
+    def of(self, session: bytes) -> Iterable[EraseRun]:
         return (erasure for erasure in self if erasure.phone == self._owners.get(session))

@@ -29,7 +29,7 @@ SPREADS_S = 3.0  # within which the standbys have heard of an expiry
 
 
 @dataclass
-class Life:
+class SessionLife:
     """Of one session in one cell. Moments are given by the cell's next slot."""
 
     shown: dict[int, int] = field(default_factory=dict)  # last, in each run
@@ -44,8 +44,10 @@ class Expiry:
     def __init__(self, trial: Trial) -> None:
         self._trial = trial
         self._served = trial.ledger.served
-        self._lives: defaultdict[int, dict[bytes, Life]] = defaultdict(dict)
-        self._phones: defaultdict[int, dict[str, Life]] = defaultdict(dict)  # by cell, with the last that each was sent
+        self._lives: defaultdict[int, dict[bytes, SessionLife]] = defaultdict(dict)
+        self._phones: defaultdict[int, dict[str, SessionLife]] = defaultdict(
+            dict
+        )  # by cell, with the last that each was sent
         self._asked: dict[tuple[str, int], bytes] = {}  # by phone and ticket
         trial.watch.on_request.append(self._requested)
         trial.watch.on_denied.append(self._denied)
@@ -77,13 +79,13 @@ class Expiry:
             elif all(runs) and session not in self._trial.erased:
                 life.gone = served.next_slot(cell)
 
-    def _saw_it_gone(self, cell: int, life: Life, pasts: list[int]) -> bool:
+    def _saw_it_gone(self, cell: int, life: SessionLife, pasts: list[int]) -> bool:
         """A primary may expire a session, and die before any other server hears."""
         if (gone := life.gone) is None:
             return False
         return any(past >> gone & 1 and self._served.steady_s(cell, gone, past) > SPREADS_S for past in pasts)
 
-    def _overdue(self, cell: int, session: bytes, life: Life, runs: list[list[int]]) -> bool:
+    def _overdue(self, cell: int, session: bytes, life: SessionLife, runs: list[list[int]]) -> bool:
         trial, served = self._trial, self._served
         retention_s, recoveries = trial.fleet.retention_s, trial.watch.recoveries[cell]
         due_s = (retention_s + max(retention_s // SPANS, 1) + UNCONFIRMED_S) / (1 - trial.hardware.clock_error)
@@ -120,8 +122,8 @@ class Expiry:
         if life is not None and life.ended_by is machine.process_for(hello.cell) and life.used_at is not None:
             life.used_at = -inf
 
-    def _used(self, cell: int, session: bytes) -> Life:
+    def _used(self, cell: int, session: bytes) -> SessionLife:
         lives = self._lives[cell]
-        life = lives.get(session) or lives.setdefault(session, Life())
+        life = lives.get(session) or lives.setdefault(session, SessionLife())
         life.used_at, life.gone, life.ended_by = self._trial.world.now, None, None
         return life

@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
 
-from draftcell.lab.sim.erasures import Erasure
+from draftcell.lab.sim.erasures import EraseRun
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol.peer import Member
@@ -28,7 +28,7 @@ SAVED_WITHIN_S = 2.0  # a reply that is spared may be out of the table until the
 ASKED_WITHIN_S = 8.0  # by a standby, once the record store is out of reach
 
 
-class Term(NamedTuple):
+class CellEpoch(NamedTuple):
     cell: int
     epoch: int
 
@@ -40,7 +40,7 @@ class Course:
     asked_at: float
     cell: int  # of its latest request
     ageless: bool = False
-    terms: list[Term] = field(default_factory=list)  # that have held it and known its age, the present one last
+    terms: list[CellEpoch] = field(default_factory=list)  # that have held it and known its age, the present one last
     heirs: tuple[Member, ...] = ()  # standbys of the last of those, that have had its age
 
 
@@ -74,7 +74,7 @@ class LaterReplies:
         erasures = list(trial.erasures.of(session))
         return bool(erasures) and all(self._least_age_s(each) > age_s for each in erasures)
 
-    def _least_age_s(self, erasure: Erasure) -> float:
+    def _least_age_s(self, erasure: EraseRun) -> float:
         """That any word of the erasure would give."""
         store, machines = self._trial.store, self._trial.machines.values()
         if erasure.packed not in store.leases or erasure.packed in store.undated:
@@ -101,7 +101,7 @@ class LaterReplies:
         course, service = self._courses.get(session), machine.node.cells[hello.cell].service
         if course is None or course.ageless or service is None or session not in self._trial.erased:
             return
-        term = Term(hello.cell, service.primary.epoch)
+        term = CellEpoch(hello.cell, service.primary.epoch)
         if not course.terms:
             course.terms.append(term)
         elif isinstance(message, Admit) and course.cell == term.cell != course.terms[-1].cell:
@@ -111,11 +111,11 @@ class LaterReplies:
         if isinstance(message, Ack) and message.finish and term == course.terms[-1] and self._trial.store.outages[None]:
             self._trial.world.after(ASKED_WITHIN_S, partial(self._note_heirs, course, term))
 
-    def _lasts(self, term: Term) -> bool:
+    def _lasts(self, term: CellEpoch) -> bool:
         record = self._trial.record(term.cell)
         return record is not None and record.epoch == term.epoch
 
-    def _note_heirs(self, course: Course, term: Term) -> None:
+    def _note_heirs(self, course: Course, term: CellEpoch) -> None:
         trial, record = self._trial, self._trial.record(term.cell)
         undisturbed = trial.store.outages[None] and self._quiet_since(course.asked_at)
         if undisturbed and record is not None and self._lasts(term) and term == course.terms[-1]:

@@ -27,7 +27,7 @@ class Debt(NamedTuple):
         return text is not None and (not self.length or text[self.length - 1 : self.length] == [self.last])
 
 
-class Ledger:
+class AckLedger:
     def __init__(self, cluster: Cluster) -> None:
         self.debts: defaultdict[int, dict[bytes, Debt]] = defaultdict(dict)  # by cell and session
         self.served = ServedTime(cluster)

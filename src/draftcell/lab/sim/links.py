@@ -18,7 +18,7 @@ Carrier = Callable[[int, Callback], object]
 Tap = Callable[[bytes, bytes, bool], object]
 
 
-class Host:
+class NetworkStack:
     """A machine's network stack. It outlives the machine's processes."""
 
     def __init__(self, world: World, name: str) -> None:
@@ -35,7 +35,7 @@ class Host:
 
 
 class Port:
-    def __init__(self, host: Host, accept: Acceptor, tap: Tap | None = None) -> None:
+    def __init__(self, host: NetworkStack, accept: Acceptor, tap: Tap | None = None) -> None:
         self.host = host
         self.process = host.process
         self.accept = accept
@@ -66,7 +66,7 @@ class End:
     far: "End"
     address = ""
 
-    def __init__(self, host: Host, carry: Carrier, on_break: Callback | None = None) -> None:
+    def __init__(self, host: NetworkStack, carry: Carrier, on_break: Callback | None = None) -> None:
         self.open = False
         self.reached = self._reading = True
         self.host = host

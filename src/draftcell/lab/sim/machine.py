@@ -13,11 +13,11 @@ from draftcell.guess.load import load_corpus
 from draftcell.lab.phones.rider import Recorder
 from draftcell.lab.sim.cpu import BusyProcess, Cores
 from draftcell.lab.sim.disk import Folder
-from draftcell.lab.sim.links import Host, Port, Tap
+from draftcell.lab.sim.links import NetworkStack, Port, Tap
 from draftcell.lab.sim.network import Backhaul, Dialler
 from draftcell.lab.sim.records import RecordClient, RecordStore
 from draftcell.lab.sim.verifier import Accelerator, Waver
-from draftcell.lab.sim.workers import Nodes, Worker
+from draftcell.lab.sim.workers import Nodes, SimWorker
 from draftcell.lab.sim.world import Process, World
 from draftcell.models.absent import NoVerifier
 from draftcell.models.base import Job, Verified
@@ -67,7 +67,7 @@ class Machine:
     ) -> None:
         self.name = settings.name
         self.number = int(settings.name.removeprefix("s").partition("-")[0]) + DISKS_FROM * settings.disk_only
-        self.host = Host(backhaul.world, self.name)
+        self.host = NetworkStack(backhaul.world, self.name)
         self.folder = Folder(backhaul.world, hardware.sync_s)
         self.process = Process(backhaul.world)
         self.process.kill()
@@ -119,7 +119,7 @@ class Machine:
         backhaul.listen(fleet.phone_url(self._settings), Port(self.host, self.node.accept_phone, self.tap))
         backhaul.listen(fleet.peer_url(self._settings), Port(self.host, self.node.accept_peer, self.peer_tap))
 
-    def replace_worker(self, worker: Worker) -> None:
+    def replace_worker(self, worker: SimWorker) -> None:
         """As its parent does, once the worker's writer has finished."""
         parent = worker.parent
 
@@ -136,7 +136,7 @@ class Machine:
 
     def _start_worker(self, parent: Nodes, number: int) -> None:
         parent.process.adopt(process := self._new_process(self._backhaul.world, 1.0, 0.0))
-        worker, start = Worker(parent, number, process), self.member.start + len(parent.process.children) - 1
+        worker, start = SimWorker(parent, number, process), self.member.start + len(parent.process.children) - 1
         ports = process, worker, worker, worker, RecordClient(self._store, self.name, process), worker.port.share
         former, place = self.folder.former_candidates(), (parent.plan, number)
         worker.node = Node(self.name, start, parent.fleet, *ports, Names(self.staff), former=former, worker=place)

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from typing import NamedTuple, Self
 
 
-class Memory(NamedTuple):
+class DiskKnowledge(NamedTuple):
     pasts: frozenset[int] = frozenset([0])  # each a set of served slots. There are several once two forks have met.
     erasures: frozenset[object] = frozenset()  # only of the file of erasures
 

@@ -3,7 +3,7 @@
 from collections import Counter, deque
 from functools import partial
 
-from draftcell.lab.sim.links import RETRANSMIT_S, End, Host, Port
+from draftcell.lab.sim.links import RETRANSMIT_S, End, NetworkStack, Port
 from draftcell.lab.sim.world import Callback, World
 from draftcell.ports import Receiver
 from draftcell.server.process import DIAL_WITHIN_S
@@ -28,9 +28,9 @@ class Backhaul:
     def listen(self, url: str, port: Port) -> None:
         self.ports[url] = port
 
-    def dial(self, host: Host, url: str, receiver: Receiver) -> End:
+    def dial(self, host: NetworkStack, url: str, receiver: Receiver) -> End:
         port = self.ports.get(url)
-        far_host = port.host if port else Host(self.world, url)
+        far_host = port.host if port else NetworkStack(self.world, url)
         end = End(host, Wire(self, host.name, far_host.name).carry)
         far = End(far_host, Wire(self, far_host.name, host.name).carry)
         end.connect(receiver, partial(self.ports.get, url), far, DIAL_WITHIN_S)
@@ -104,7 +104,7 @@ class Wire(Retransmitter):
 class Dialler:
     """Fills a server's `Network`."""
 
-    def __init__(self, backhaul: Backhaul, host: Host) -> None:
+    def __init__(self, backhaul: Backhaul, host: NetworkStack) -> None:
         self._backhaul = backhaul
         self._host = host
 

@@ -11,7 +11,7 @@ if TYPE_CHECKING:
     from draftcell.lab.sim.cluster import Cluster
 
 
-class Publisher:
+class NoticePublisher:
     """Owns the notice that is due, and the one call that may still succeed with it."""
 
     def __init__(self, cluster: "Cluster", cell: int) -> None:

@@ -4,8 +4,8 @@ from functools import partial
 
 from draftcell.lab.phones.rider import Recorder
 from draftcell.lab.scenario.spec import PhoneSpec
-from draftcell.lab.shaper.uplink import Pipe, Uplink
-from draftcell.lab.sim.links import End, Host, Port
+from draftcell.lab.shaper.uplink import Pipe, RadioUplink
+from draftcell.lab.sim.links import End, NetworkStack, Port
 from draftcell.lab.sim.network import Backhaul, Retransmitter
 from draftcell.lab.sim.world import Callback, Process
 from draftcell.ports import Receiver
@@ -16,14 +16,14 @@ from draftcell.uplink.control_port import ControlPort
 REFUSED_IN_S = 0.001
 
 
-class Station:
+class SimShaper:
     def __init__(self, cell: CellSettings, url: str, backhaul: Backhaul, record: Recorder) -> None:
         self._cell = cell
         self._url = url
         self._backhaul = backhaul
         self._record = record
-        self._host = Host(backhaul.world, f"shaper{cell.id}")
-        self._air = Host(backhaul.world, f"phones{cell.id}")
+        self._host = NetworkStack(backhaul.world, f"shaper{cell.id}")
+        self._air = NetworkStack(backhaul.world, f"phones{cell.id}")
         self.relay = Process(backhaul.world)  # while it is paused, the phones' links stay open and carry nothing
         self._dark = 0  # how many faults keep the phones off the air
         self._killed = 0  # how many of them keep the shaper down
@@ -67,7 +67,7 @@ class Station:
     def dial(self, spec: PhoneSpec, url: str, receiver: Receiver) -> End:
         world, port = self._backhaul.world, self._backhaul.ports.get(url)
         pipe = self._uplink.open(str(spec.phone), spec.channel, spec.round_trip_ms, spec.fading, spec.seed)
-        host, air = port.host if port else Host(world, url), self._air.name
+        host, air = port.host if port else NetworkStack(world, url), self._air.name
         up, down = Retransmitter(self._backhaul, air, host.name), Retransmitter(self._backhaul, host.name, air)
         end = End(self._air, partial(self._up, pipe, up), pipe.close)
         if self._dark or port is None or (port.host.powered and not port.listening):
@@ -94,7 +94,7 @@ class Station:
             onward.reach(arrive)
 
     def _start(self) -> None:
-        self._uplink = Uplink(self._cell, self._backhaul.world)
+        self._uplink = RadioUplink(self._cell, self._backhaul.world)
         self.table = ControlPort(self._cell.id, self._uplink, self._applied)
         self._host.process = Process(self._backhaul.world)
         self._backhaul.listen(self._url, Port(self._host, self.table.accept))
@@ -107,7 +107,7 @@ class Station:
 class Handset:
     """Fills one phone's `Network`."""
 
-    def __init__(self, spec: PhoneSpec, station: Station) -> None:
+    def __init__(self, spec: PhoneSpec, station: SimShaper) -> None:
         self.spec = spec
         self.station = station
 

@@ -16,7 +16,7 @@ STEP_S = 8.0  # from one fault to the next
 FAILURES = ("one server", "a tenth", "all")
 
 
-class Failure(Struct):
+class FailoverCost(Struct):
     what: str
     record_writes: int  # from the fault until the fleet is whole again
     resume_s: float  # of the slowest phone
@@ -29,7 +29,7 @@ class Growth(Struct):
     links: int  # the most that any server has, besides those of phones
     record_reads_s: float  # for each server
     record_writes_s: float  # in all, with nothing failing
-    failures: list[Failure]
+    failures: list[FailoverCost]
 
 
 def measure(cells: int) -> Growth:
@@ -72,7 +72,7 @@ def measure(cells: int) -> Growth:
     from_s = 0.0
     for what, (to_s, swaps) in zip(FAILURES, writes, strict=True):
         resume_s = max(fault.resume_s.max for fault in report.faults if from_s <= fault.at_s + 0.001 < to_s)
-        growth.failures.append(Failure(what, swaps, resume_s))
+        growth.failures.append(FailoverCost(what, swaps, resume_s))
         from_s = to_s
     return growth
 

@@ -11,14 +11,14 @@ from collections.abc import Iterator
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.erasures import share_erasures
 from draftcell.lab.sim.machine import Machine
-from draftcell.lab.sim.memory import Memory
+from draftcell.lab.sim.memory import DiskKnowledge
 
 SLOT_S = 0.25
 UNWRITTEN_SLOTS = 10  # for which a server's word is taken, after two disks last synced
 SETTLING_SLOTS = 8  # of each spell of service, which a cell may fail to count
 
 
-class Service:
+class CellServedTime:
     """Of one cell."""
 
     def __init__(self) -> None:
@@ -50,7 +50,7 @@ class ServedTime:
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._cells: defaultdict[int, Service] = defaultdict(Service)
+        self._cells: defaultdict[int, CellServedTime] = defaultdict(CellServedTime)
         cluster.world.after(SLOT_S, self._sample)
 
     def seconds(self, cell: int, until: float) -> float:
@@ -99,7 +99,7 @@ class ServedTime:
             return
         share_erasures(machines)
         copies = [each.folder.archive(cell) for each in machines]
-        memory = Memory.of_all(copy.memory for copy in copies).after(slot)
+        memory = DiskKnowledge.of_all(copy.memory for copy in copies).after(slot)
         for copy in copies:
             copy.memory = memory
 

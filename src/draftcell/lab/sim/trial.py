@@ -7,10 +7,10 @@ from typing import Any, NoReturn
 from draftcell.lab.check.checker import Checker
 from draftcell.lab.scenario.spec import Scenario, fleet_for
 from draftcell.lab.sim.cluster import Cluster, as_events
-from draftcell.lab.sim.erasures import Erasures, Quirk
+from draftcell.lab.sim.erasures import EraseRuns, Quirk
 from draftcell.lab.sim.faults import Faults
 from draftcell.lab.sim.findings import Excuse, Harm, TextError
-from draftcell.lab.sim.ledger import Ledger
+from draftcell.lab.sim.ledger import AckLedger
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.watch import Watch
 from draftcell.lab.sim.world import LateError, ViolationError
@@ -27,9 +27,9 @@ class Trial(Cluster):
         super().__init__(scenario, fleet or fleet_for(scenario, control), hardware, seed)
         self.excused: defaultdict[Excuse, set[bytes]] = defaultdict(set)
         self.waits_sooner_s: dict[int, float] = {}  # for cells that a storm has left alone since then
-        self.ledger = Ledger(self)
+        self.ledger = AckLedger(self)
         self.quirks: set[Quirk] = set()
-        self.erasures = Erasures(self, self.quirks)
+        self.erasures = EraseRuns(self, self.quirks)
         self.watch = Watch(self, self.ledger, self.erasures)
         self.watch.on_shown.append(self.ledger.note)
         self.erased = self.watch.erased

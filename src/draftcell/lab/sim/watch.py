@@ -25,11 +25,11 @@ from msgspec.structs import replace
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.covers import Covers
 from draftcell.lab.sim.disk import Replies, logged
-from draftcell.lab.sim.erasures import Erasures
+from draftcell.lab.sim.erasures import EraseRuns
 from draftcell.lab.sim.findings import Harm, TextError
-from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S, Ledger
+from draftcell.lab.sim.ledger import EXPIRY_MARGIN_S, AckLedger
 from draftcell.lab.sim.machine import Machine
-from draftcell.lab.sim.memory import Memory
+from draftcell.lab.sim.memory import DiskKnowledge
 from draftcell.lab.sim.world import Process, ViolationError
 from draftcell.protocol.peer import Member, Piece, Record
 from draftcell.protocol.phone import (
@@ -63,7 +63,7 @@ Lengths = dict[bytes, int]  # by session; one that is absent counts as -1
 
 
 class Watch:
-    def __init__(self, cluster: Cluster, ledger: Ledger, erasures: Erasures) -> None:
+    def __init__(self, cluster: Cluster, ledger: AckLedger, erasures: EraseRuns) -> None:
         self.checks = 0
         self.erased = erasures.exposed  # so no disk need hold them
         self.recoveries: defaultdict[int, list[int]] = defaultdict(list)  # by cell: its next served slot at each
@@ -147,7 +147,7 @@ class Watch:
             if again or record.epoch > known.epoch:
                 self._recorded(cell, msgspec.json.encode(replace(record, quorum=len(record.members))))  # as a recovery
         if not standing.whole:
-            machine.folder.archive(cell).memory = Memory()
+            machine.folder.archive(cell).memory = DiskKnowledge()
         for piece in pieces:
             if (length := on_disk.lengths.get(piece.session, -1)) > ever.get(piece.session, -1):
                 ever[piece.session] = length

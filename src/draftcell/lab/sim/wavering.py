@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 from draftcell.lab.check.checker import Checker
-from draftcell.lab.check.events import Ask
+from draftcell.lab.check.events import AskEvent
 from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.sim.findings import Harm
 from draftcell.lab.sim.machine import Hardware
@@ -44,7 +44,7 @@ class WaveringTrial(Trial):
 
     def expect(self, checker: Checker, rows: list[dict[str, Any]]) -> list[dict[str, Any]]:
         """A target is the stored text that its phone was shown. A cell that a rider left may hold another."""
-        asks = {row["session"]: msgspec.convert(row, Ask) for row in reversed(rows) if row["event"] == "ask"}
+        asks = {row["session"]: msgspec.convert(row, AskEvent) for row in reversed(rows) if row["event"] == "ask"}
         shown: dict[str, list[int]] = {session: [] for session in asks}
         for row in (row for row in rows if row["event"] == "ack"):
             if (known := len(shown[row["session"]]) - row["position"]) >= 0:  # the checker reports a gap
@@ -57,7 +57,7 @@ class WaveringTrial(Trial):
         checker.targets = {session: self._completed(ask, texts[session]) for session, ask in asks.items()}
         return [row for row in rows if row["event"] != "stored" or _begins(texts[row["session"]], row["tokens"])]
 
-    def _completed(self, ask: Ask, tokens: list[int]) -> list[int]:
+    def _completed(self, ask: AskEvent, tokens: list[int]) -> list[int]:
         prompt = self.scenario.prefixes.get(ask.prefix or "", "") + ask.prompt
         return self.completed(ask.session, Request(prompt, ask.seed, ask.max_tokens), tokens)
 

@@ -21,7 +21,7 @@ from draftcell.protocol.workers import Workers
 from draftcell.server.front.shared import RESTARTING
 from draftcell.settings import Fleet
 from draftcell.verifier.messages import Slice, WorkerDemand
-from draftcell.verifier.owner import Owner
+from draftcell.verifier.owner import VerifierOwner
 from draftcell.verifier.shared import Facts, SharedVerifier
 
 HOP_S = 0.0001  # between two processes of one machine
@@ -31,7 +31,7 @@ class ToOwner:
     """Fills `OwnerPort`. The owner runs in the `parent`, if that is a process of its own."""
 
     def __init__(
-        self, owner: Owner, verifier: Verifier, number: int, process: Process, parent: Process | None = None
+        self, owner: VerifierOwner, verifier: Verifier, number: int, process: Process, parent: Process | None = None
     ) -> None:
         self._owner, self._number = owner, number
         self._process, self._parent = process, parent or process
@@ -52,7 +52,7 @@ class ToOwner:
         self._parent.run_after(HOP_S, self, lambda: self._process.alive and call())
 
 
-class Worker:
+class SimWorker:
     """One life of one worker. It fills `Network`, `Disk` and `ErasureFile` from its server's own."""
 
     node: Node
@@ -119,7 +119,7 @@ class WorkerLink:
     end: Link
     receiver: Receiver
 
-    def __init__(self, worker: Worker) -> None:
+    def __init__(self, worker: SimWorker) -> None:
         self._worker = worker
         worker.links[self] = None
 
@@ -155,7 +155,7 @@ class WorkerLink:
 class Routed:
     """A receiver that is chosen by the link's first message."""
 
-    def __init__(self, choose: Callable[[bytes], Worker], accept: str, link: Link) -> None:
+    def __init__(self, choose: Callable[[bytes], SimWorker], accept: str, link: Link) -> None:
         self._choose, self._accept = choose, accept
         self._link = link
         self._chosen: Receiver | None = None
@@ -179,8 +179,8 @@ class Nodes:
 
     def __init__(self, plan: Workers, process: Process, verifier: Verifier, folder: Folder, network: Network) -> None:
         self.plan, self.process, self.verifier, self.folder, self.network = plan, process, verifier, folder, network
-        self.owner = Owner(verifier, process, plan.count)
-        self.workers: dict[int, Worker] = {}
+        self.owner = VerifierOwner(verifier, process, plan.count)
+        self.workers: dict[int, SimWorker] = {}
         self.draining = False
         self.accept_peer = partial(Routed, lambda first: self.workers[greetings.decode(first).to_worker], "accept_peer")
         self.accept_phone = partial(
@@ -200,10 +200,10 @@ class Nodes:
         """Only for `draining`."""
         return self
 
-    def running(self) -> list[Worker]:
+    def running(self) -> list[SimWorker]:
         return [each for each in self.workers.values() if each.process.alive]
 
-    def of(self, cell: int) -> Worker:
+    def of(self, cell: int) -> SimWorker:
         return self.workers[self.plan.of(cell)]
 
     def status(self) -> ServerStatus:

@@ -12,7 +12,7 @@ from draftcell.lab.study.sweep import FIXED_LENGTH, Job, Results, Sample
 
 
 @dataclass(frozen=True)
-class Table:
+class ResultTable:
     caption: str
     head: list[str]
     rows: list[list[str]]
@@ -24,7 +24,7 @@ class Question:
     method: str
     jobs: list[Job]
     plot: Callable[[Results], Figure]
-    tables: Callable[[Results], list[Table]]
+    tables: Callable[[Results], list[ResultTable]]
 
 
 def across(cells: Iterable[Scenario], arms: Mapping[str, Arm | Ceiling]) -> list[Job]:

@@ -22,7 +22,7 @@ def fingerprint() -> str:
     return sha256(b"".join(path.read_bytes() for path in sorted(paths))).hexdigest()[:12]
 
 
-class Cache:
+class RunCache:
     def __init__(self, folder: Path) -> None:
         self.code = fingerprint()
         self._folder = folder / self.code

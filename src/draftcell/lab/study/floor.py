@@ -3,7 +3,7 @@
 from matplotlib.figure import Figure
 
 from draftcell.lab.scenario.spec import Scenario
-from draftcell.lab.study.answers import Question, Table, goodput_text, ratio, shown
+from draftcell.lab.study.answers import Question, ResultTable, goodput_text, ratio, shown
 from draftcell.lab.study.cells import PACKED, policy
 from draftcell.lab.study.plots import COLOURS, legend, panels
 from draftcell.lab.study.runs import Arm, Ceiling
@@ -36,7 +36,7 @@ def plot(results: Results) -> Figure:
     return figure
 
 
-def tables(results: Results) -> list[Table]:
+def tables(results: Results) -> list[ResultTable]:
     def rows(cell: Scenario) -> list[list[str]]:
         steps = zip(FLOORS, FLOWS, costs(results, cell, FLOWS), costs(results, cell, CEILINGS), strict=True)
         return [
@@ -51,7 +51,7 @@ def tables(results: Results) -> list[Table]:
         ]
 
     head = ["Floor", "Goodput", "Lost", "Slowest 5%", "Lost by the best schedule"]
-    return [Table(title, head, rows(cell)) for title, cell in PACKED.items()]
+    return [ResultTable(title, head, rows(cell)) for title, cell in PACKED.items()]
 
 
 QUESTION = Question(

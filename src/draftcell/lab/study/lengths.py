@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from matplotlib.figure import Figure
 
 from draftcell.lab.scenario.spec import Scenario
-from draftcell.lab.study.answers import Question, Table, across, goodput_row, ratio, shown
+from draftcell.lab.study.answers import Question, ResultTable, across, goodput_row, ratio, shown
 from draftcell.lab.study.cells import HEAVY_DRAFTS, MODES_AND_CEILING, RUSH_HOUR, vary
 from draftcell.lab.study.plots import curves, legend, panels
 from draftcell.lab.study.sweep import Results
@@ -48,13 +48,13 @@ def plot(results: Results) -> Figure:
     return figure
 
 
-def tables(results: Results) -> list[Table]:
+def tables(results: Results) -> list[ResultTable]:
     def gain(cell: Scenario, name: str, over: str) -> str:
         new, old = (results[cell, MODES_AND_CEILING[each]].goodput for each in (name, over))
         return shown(ratio(new, old), ".2f")
 
     return [
-        Table(
+        ResultTable(
             axis.label,
             ["", *MODES_AND_CEILING, "loose / lockstep", "flow / verifier-only"],
             [

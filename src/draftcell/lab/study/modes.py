@@ -3,7 +3,7 @@
 from matplotlib.figure import Figure
 
 from draftcell.lab.scenario.spec import Scenario
-from draftcell.lab.study.answers import Question, Table, across, goodput_row, ratio, shown
+from draftcell.lab.study.answers import Question, ResultTable, across, goodput_row, ratio, shown
 from draftcell.lab.study.cells import BEST_MODES as MODES
 from draftcell.lab.study.cells import PACKED, RUSH_HOUR, vary
 from draftcell.lab.study.plots import grouped_bars, legend, panels, parts_of_ceiling
@@ -33,7 +33,7 @@ def plot(results: Results) -> Figure:
     return figure
 
 
-def tables(results: Results) -> list[Table]:
+def tables(results: Results) -> list[ResultTable]:
     def recovered(cell: Scenario) -> str:
         lockstep, cohorts, flow = (results[cell, MODES[name]].goodput for name in ("lockstep", "cohorts", "flow"))
         return shown(ratio(cohorts - lockstep, flow - lockstep), ".0%")
@@ -43,12 +43,12 @@ def tables(results: Results) -> list[Table]:
         return [f"{sample.slowest:.1f}; {sample.longest_wait_s:.1f} s" for sample in samples]
 
     return [
-        Table(
+        ResultTable(
             "Goodput, and how much of the way from lockstep to flow cohorts goes",
             ["", *MODES_AND_CEILING, "recovered"],
             [[name, *goodput_row(results, cell, MODES_AND_CEILING), recovered(cell)] for name, cell in CELLS.items()],
         ),
-        Table(
+        ResultTable(
             "Tokens/s for the slowest 5% of phones; the longest wait in any run",
             ["", *MODES],
             [[name, *tails(cell)] for name, cell in CELLS.items()],

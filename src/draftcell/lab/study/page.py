@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from html import escape
 from pathlib import Path
 
-from draftcell.lab.study.answers import Question, Table
+from draftcell.lab.study.answers import Question, ResultTable
 from draftcell.lab.study.cells import Effort
 from draftcell.lab.study.sweep import Results
 
@@ -67,7 +67,7 @@ def _method(effort: Effort, code: str) -> str:
     return text
 
 
-def _table(table: Table) -> str:
+def _table(table: ResultTable) -> str:
     def row(tag: str, texts: list[str]) -> str:
         return "<tr>" + "".join(f"<{tag}>{escape(text)}</{tag}>" for text in texts) + "</tr>"
 

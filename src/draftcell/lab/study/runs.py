@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from draftcell.control.policies import POLICIES
 from draftcell.errors import UserError
-from draftcell.lab.check.events import Shares
+from draftcell.lab.check.events import SharesEvent
 from draftcell.lab.scenario import yardstick
 from draftcell.lab.scenario.overrides import overridden
 from draftcell.lab.scenario.spec import Scenario, draw_phones
@@ -57,7 +57,7 @@ def measure(scenario: Scenario, arm: Arm | Ceiling) -> Run:
     with TemporaryDirectory(prefix="draftcell-study-") as folder, overridden(POLICIES, swapped):
         report = simulate(scenario, arm.control, Path(folder))
         with Path(folder, "history.jsonl").open("rb") as lines:
-            changes = [msgspec.json.decode(line, type=Shares) for line in lines if b'"event":"shares"' in line]
+            changes = [msgspec.json.decode(line, type=SharesEvent) for line in lines if b'"event":"shares"' in line]
     broken = {name for name, verdict in report.promises.items() if not verdict.held}
     return Run(
         goodput_tokens_s=report.goodput_tokens_s,
@@ -73,7 +73,7 @@ def measure(scenario: Scenario, arm: Arm | Ceiling) -> Run:
     )
 
 
-def mean_shares(changes: list[Shares], phones: int, from_s: float, to_s: float) -> list[float]:
+def mean_shares(changes: list[SharesEvent], phones: int, from_s: float, to_s: float) -> list[float]:
     table, total = np.zeros(phones), np.zeros(phones)
     since_s = from_s
     for change in changes:

@@ -9,7 +9,7 @@ from scipy.stats import spearmanr
 
 from draftcell.control.estimates.crowd import Floats
 from draftcell.lab.scenario.spec import draw_phones
-from draftcell.lab.study.answers import Question, Table, across, goodput_text, ratio, shown
+from draftcell.lab.study.answers import Question, ResultTable, across, goodput_text, ratio, shown
 from draftcell.lab.study.cells import HEAVY_DRAFTS, MODES, RUSH_HOUR, policy, vary
 from draftcell.lab.study.plots import COLOURS, panels
 from draftcell.lab.study.sweep import Results, Sample
@@ -58,7 +58,7 @@ def plot(results: Results) -> Figure:
     return figure
 
 
-def tables(results: Results) -> list[Table]:
+def tables(results: Results) -> list[ResultTable]:
     rows = []
     for title, cell in CELLS.items():
         for mode, arm in PLANNED.items():
@@ -69,7 +69,9 @@ def tables(results: Results) -> list[Table]:
             rows.append([title, mode, drafted, *ranks, goodput_text(planned, arm), goodput_text(equal, arm), gain])
     caption = "The rank correlation of a phone's share with its true parameters, and what planning shares gains"
     return [
-        Table(caption, ["", "Mode", "Drafted a turn", *TRAITS.values(), "Goodput", "With equal shares", "Gain"], rows)
+        ResultTable(
+            caption, ["", "Mode", "Drafted a turn", *TRAITS.values(), "Goodput", "With equal shares", "Gain"], rows
+        )
     ]
 
 

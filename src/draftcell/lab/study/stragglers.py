@@ -4,7 +4,7 @@ from matplotlib.figure import Figure
 from msgspec.structs import replace
 
 from draftcell.lab.scenario.spec import Scenario, Spread
-from draftcell.lab.study.answers import Question, Table, across, goodput_row, goodput_text
+from draftcell.lab.study.answers import Question, ResultTable, across, goodput_row, goodput_text
 from draftcell.lab.study.cells import MODES, MODES_AND_CEILING, RUSH_HOUR, policy, vary
 from draftcell.lab.study.plots import COLOURS, curves, key, panels
 from draftcell.lab.study.runs import Arm, Ceiling
@@ -69,9 +69,9 @@ def plot(results: Results) -> Figure:
     return figure
 
 
-def tables(results: Results) -> list[Table]:
+def tables(results: Results) -> list[ResultTable]:
     losses = [
-        Table(
+        ResultTable(
             f"{title}: times slower than the median, at p99",
             ["", *LINES],
             [[f"{slower}x", *goodput_row(results, cell, LINES)] for slower, cell in zip(SLOWER, cells, strict=True)],
@@ -79,7 +79,7 @@ def tables(results: Results) -> list[Table]:
         for title, cells in TAILS.items()
     ]
     rows = [[name, *(goodput_text(results[cell, arm], arm) for cell in WORST.values())] for name, arm in CURES.items()]
-    return [*losses, Table(f"The cures, at {SLOWER[-1]}x and on rush-hour", ["", *WORST], rows)]
+    return [*losses, ResultTable(f"The cures, at {SLOWER[-1]}x and on rush-hour", ["", *WORST], rows)]
 
 
 QUESTION = Question(

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from draftcell.lab.check.checker import BASELINES
 from draftcell.lab.scenario.spec import Scenario
-from draftcell.lab.study.cache import Cache
+from draftcell.lab.study.cache import RunCache
 from draftcell.lab.study.cells import Effort
 from draftcell.lab.study.runs import Arm, Ceiling, Run
 from draftcell.settings import ControlSettings
@@ -57,7 +57,7 @@ class Sample:
 Results = dict[Job, Sample]
 
 
-def sweep(jobs: Iterable[Job], effort: Effort, runs: Cache, processes: int) -> Iterator[tuple[Job, Sample]]:
+def sweep(jobs: Iterable[Job], effort: Effort, runs: RunCache, processes: int) -> Iterator[tuple[Job, Sample]]:
     """The slowest jobs start first, so that no core is left with one at the end."""
     with Pool(processes, _leave_signals_to_parent) as pool:
         yield from pool.imap_unordered(partial(_sample, effort, runs), sorted(jobs, key=_work, reverse=True))
@@ -113,7 +113,7 @@ def best_settings(goodput: Goodput, control: ControlSettings, cell: Scenario) ->
     return max(control, improved(replace(control, fill_slots=True)), key=goodput) if fixed else control
 
 
-def _sample(effort: Effort, runs: Cache, job: Job) -> tuple[Job, Sample]:
+def _sample(effort: Effort, runs: RunCache, job: Job) -> tuple[Job, Sample]:
     cell, arm = job
     scenarios = effort.repeats(cell)
 

@@ -2,7 +2,7 @@
 
 from matplotlib.figure import Figure
 
-from draftcell.lab.study.answers import Question, Table, across, goodput_row
+from draftcell.lab.study.answers import Question, ResultTable, across, goodput_row
 from draftcell.lab.study.cells import BEST_MODES, RUSH_HOUR, TOKEN_COST, vary
 from draftcell.lab.study.plots import legend, panels, parts_of_ceiling
 from draftcell.lab.study.runs import Arm, Ceiling
@@ -30,9 +30,9 @@ def plot(results: Results) -> Figure:
     return figure
 
 
-def tables(results: Results) -> list[Table]:
+def tables(results: Results) -> list[ResultTable]:
     rows = [[name, *goodput_row(results, cell, ARMS_AND_CEILING)] for name, cell in CELLS.items()]
-    return [Table("Goodput", ["", *ARMS_AND_CEILING], rows)]
+    return [ResultTable("Goodput", ["", *ARMS_AND_CEILING], rows)]
 
 
 QUESTION = Question(

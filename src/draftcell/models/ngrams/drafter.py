@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from math import exp
 
 from draftcell.models.base import Guesses
-from draftcell.models.ngrams.table import ONE, ORDER, Table
+from draftcell.models.ngrams.table import ONE, ORDER, NgramTable
 from draftcell.models.noise import noise_of
 from draftcell.models.text import Text
 from draftcell.protocol.phone import Request
@@ -24,7 +24,7 @@ _encoding = ThreadPoolExecutor(1, "prompts")  # a plug-in's tokenizer may be slo
 class Guesser:
     """One session's text, with the places of each token in it."""
 
-    def __init__(self, table: Table, prompt: Sequence[int], temperature: float = 0.0, seed: int = 0) -> None:
+    def __init__(self, table: NgramTable, prompt: Sequence[int], temperature: float = 0.0, seed: int = 0) -> None:
         self._table = table
         self._temperature, self._seed = temperature, seed
         self._text: list[int] = []
@@ -92,7 +92,7 @@ class NgramDrafter:
 
     cheap = True  # so it never rests, which would save next to nothing
 
-    def __init__(self, table: Table, text: Text | None = None) -> None:
+    def __init__(self, table: NgramTable, text: Text | None = None) -> None:
         self.tokenizer = table.tokenizer
         self._table = table
         self._encode: Callable[[str], list[int]] = getattr(text, "encode", None) or (lambda prompt: [])

@@ -14,7 +14,7 @@ ROW_GUESSES = 4
 ONE = 255  # a chance is a byte, below its token in one word
 
 
-class Table:
+class NgramTable:
     """A trie of contexts, read backwards. A node has its likeliest next tokens, and a weight for shorter contexts."""
 
     def __init__(self, data: bytes, name: str = "the table of n-grams") -> None:

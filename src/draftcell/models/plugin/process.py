@@ -8,7 +8,7 @@ import msgspec
 from draftcell.models.base import Job
 from draftcell.models.plugin.child import Child, Program
 from draftcell.models.plugin.interfaces import EngineError
-from draftcell.models.plugin.worker import Step, Traits
+from draftcell.models.plugin.worker import JobStep, Traits
 from draftcell.protocol.phone import Request, encode
 from draftcell.settings import ModelSettings
 
@@ -90,7 +90,7 @@ class VerifierProcess:
         self._warm |= bool(jobs)
         return answer
 
-    def _step(self, job: Job) -> Step:
+    def _step(self, job: Job) -> JobStep:
         """Two cells' copies of a reply may differ, so a length cannot say that the process has a job's text."""
         known, sent = self._sent.pop(job.session, (None, ()))
         new = known is not job.request and known != job.request
@@ -99,7 +99,7 @@ class VerifierProcess:
         self._sent[job.session] = job.request if job.check else None, reply
         request, added = job.request if new else None, list(reply[kept:])
         parents = list(job.parents[: len(job.draft)])
-        return Step(job.session, request, kept, added, job.draft, parents, job.cached, job.prefill, job.check)
+        return JobStep(job.session, request, kept, added, job.draft, parents, job.cached, job.prefill, job.check)
 
 
 def _check(job: Job, tokens: list[int], vocabulary: int) -> None:

@@ -19,7 +19,7 @@ Work = tuple[Job, tuple[Part, ...]]  # a job, and the parts of its request
 Tokens = list[list[int]]
 
 
-class Limits(Protocol):
+class EngineLimits(Protocol):
     """Those of an engine's traits that a rehearsal keeps within."""
 
     @property
@@ -44,7 +44,11 @@ class Rehearsal:
         self.replies = earlier if len(earlier) == len(REQUESTS) else [[] for _ in REQUESTS]
 
     def run(
-        self, traits: Limits, max_batch: int, attempt: Callable[[list[Work]], Tokens], forget: Callable[[bytes], None]
+        self,
+        traits: EngineLimits,
+        max_batch: int,
+        attempt: Callable[[list[Work]], Tokens],
+        forget: Callable[[bytes], None],
     ) -> Tokens:
         """Blocks. The engine's cache must be empty, and is left so."""
         longest = max(sum(part.tokens for part in parts) for parts in self._parts) + REPLY_TOKENS
@@ -61,7 +65,7 @@ class Rehearsal:
         self.replies = replies
         return replies
 
-    def _next_job(self, traits: Limits, number: int, reply: list[int]) -> Job | None:
+    def _next_job(self, traits: EngineLimits, number: int, reply: list[int]) -> Job | None:
         parts, position = self._parts[number], len(reply)
         left = min(REPLY_TOKENS, traits.context_tokens - sum(part.tokens for part in parts)) - position
         if left <= 0 or not traits.end_tokens.isdisjoint(reply):

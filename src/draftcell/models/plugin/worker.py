@@ -33,7 +33,7 @@ class Traits(Struct, frozen=True):
     patience_s: Annotated[float, Meta(gt=0)]
 
 
-class Step(Struct, array_like=True, gc=False):
+class JobStep(Struct, array_like=True, gc=False):
     """A job, without the text that the last step for its key has brought, if that was checked.
 
     A shared part is never checked, and may long outlast the rider whose request brought it.
@@ -50,7 +50,7 @@ class Step(Struct, array_like=True, gc=False):
     check: bool
 
 
-Call = tuple[list[bytes], list[Step]]  # keys to forget, and then a batch
+Call = tuple[list[bytes], list[JobStep]]  # keys to forget, and then a batch
 
 
 def serve(verifier: BlockingVerifier, server: Connection) -> None:
@@ -58,7 +58,7 @@ def serve(verifier: BlockingVerifier, server: Connection) -> None:
     texts: dict[bytes, tuple[Request, list[int]]] = {}
     decode = msgspec.msgpack.Decoder(Call).decode
 
-    def job_of(step: Step) -> Job:
+    def job_of(step: JobStep) -> Job:
         if step.request is not None:
             texts[step.key] = step.request, []
         request, tokens = texts[step.key] if step.check else texts.pop(step.key)

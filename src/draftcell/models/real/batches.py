@@ -17,7 +17,7 @@ from draftcell.models.text import stops_of
 from draftcell.protocol.phone import Finish
 
 if TYPE_CHECKING:
-    from draftcell.models.real.model import Model
+    from draftcell.models.real.model import CausalModel
 
 # A batch waits this long for all of its grammars together, and a part of its pass, which grows with its drafts.
 GRAMMARS_WAIT_S = 0.1
@@ -35,7 +35,9 @@ class _Check:
     room: int  # tokens until the reply must end
 
 
-def run_batch(model: "Model", cache: KvCache, chooser: Chooser, jobs: Sequence[tuple[Job, Prompt]]) -> list[Verdict]:
+def run_batch(
+    model: "CausalModel", cache: KvCache, chooser: Chooser, jobs: Sequence[tuple[Job, Prompt]]
+) -> list[Verdict]:
     """What a job needs and the cache lacks is computed too, so a lost cache costs time and changes no answer.
 
     A check ends early, perhaps with no token, where its grammar has not answered in time or has become too costly.
@@ -76,7 +78,7 @@ def from_logits(chooser: Chooser, job: Job, logits: Floats, until: float) -> Cho
     return lambda row, reply: chooser.choose(job.session, logits[row], job.request, reply, until - time.monotonic())
 
 
-def _plan(model: "Model", cache: KvCache, job: Job, prompt: Prompt, spans: list[Span]) -> _Check | None:
+def _plan(model: "CausalModel", cache: KvCache, job: Job, prompt: Prompt, spans: list[Span]) -> _Check | None:
     context, wanted = NO_IDS, job.cached + job.prefill
     for key, tokens in prompt.shared.items():
         if key == job.session:

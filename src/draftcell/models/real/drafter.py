@@ -14,7 +14,7 @@ from draftcell.models.memo import Memo
 from draftcell.models.real.cache import NO_IDS, KvCache, Span
 from draftcell.models.real.choice import Chooser, Logits
 from draftcell.models.real.grammars import NoAnswerError
-from draftcell.models.real.model import PASS_TOKENS, Model
+from draftcell.models.real.model import PASS_TOKENS, CausalModel
 from draftcell.models.real.prompts import KEY_BYTES, split_prompt
 from draftcell.protocol.phone import Request
 
@@ -33,7 +33,7 @@ class _Step:
 class RealDrafter:
     """One phone's drafter. Call it inside the event loop that it is to answer on."""
 
-    def __init__(self, model: Model) -> None:
+    def __init__(self, model: CausalModel) -> None:
         self.tokenizer = model.text.tokenizer
         self._key = secrets.token_bytes(KEY_BYTES)
         self._steps = _steps(model, asyncio.get_running_loop())
@@ -47,10 +47,10 @@ class RealDrafter:
         self._steps.waiting.pop(self, None)
 
 
-class _Steps:
+class _DraftSteps:
     """Owns the cache that a model's drafters share, and runs all their waiting steps in one pass."""
 
-    def __init__(self, model: Model, loop: asyncio.AbstractEventLoop) -> None:
+    def __init__(self, model: CausalModel, loop: asyncio.AbstractEventLoop) -> None:
         self.waiting: dict[RealDrafter, _Step] = {}
         self._latest: WeakKeyDictionary[RealDrafter, tuple[bytes, Request]] = WeakKeyDictionary()
         self._model = model
@@ -117,7 +117,7 @@ class _Steps:
         return True
 
 
-_steps = cache(_Steps)
+_steps = cache(_DraftSteps)
 
 
 def ranked_guesses(scored: Logits) -> Guesses:

@@ -38,7 +38,7 @@ class Started(Struct, tag=True):
     pid: int
 
 
-class Answer(Struct, tag=True):
+class MaskAnswer(Struct, tag=True):
     cpu_s: float  # of the process so far
     mask: bytes = b""  # a bit for each token; empty if llguidance has reached one of its limits
     problem: str = ""
@@ -54,12 +54,12 @@ def serve(link: socket.socket, tokenizer: LLTokenizer) -> None:
     task = msgpack.decode(link.recv(MESSAGE_BYTES), type=Task)
     if task.trial:
         problem = _problem(task.grammar, tokenizer)
-        link.send(msgpack.encode(Answer(time.process_time(), problem=problem)))
+        link.send(msgpack.encode(MaskAnswer(time.process_time(), problem=problem)))
         return
-    steps = _Steps(task, tokenizer)
+    steps = _MaskSteps(task, tokenizer)
     while reply := link.recv(MESSAGE_BYTES):
         mask = steps.mask(msgpack.decode(reply))
-        link.send(msgpack.encode(Answer(time.process_time(), mask)))
+        link.send(msgpack.encode(MaskAnswer(time.process_time(), mask)))
 
 
 @contextmanager
@@ -81,7 +81,7 @@ def _problem(grammar: str, tokenizer: LLTokenizer) -> str:
         return explained(grammar, matcher.get_error()).encode(errors="replace").decode()
 
 
-class _Steps:
+class _MaskSteps:
     """Owns one reply's matcher and its allowance."""
 
     def __init__(self, task: Task, tokenizer: LLTokenizer) -> None:

@@ -18,7 +18,7 @@ from msgspec import msgpack
 from numpy.typing import NDArray
 
 from draftcell.models.real import grammar_trial
-from draftcell.models.real.grammar_steps import COMPILE_WITHIN_S, MESSAGE_BYTES, Answer, Ended, Started, Task
+from draftcell.models.real.grammar_steps import COMPILE_WITHIN_S, MESSAGE_BYTES, Ended, MaskAnswer, Started, Task
 from draftcell.models.real.tokenizer import RealText
 
 STUCK_S = 10.0  # a process that has had no turn for this long says nothing about its grammar
@@ -26,7 +26,7 @@ WAKE_AFTER_S = 1.0  # without an answer. A stopped process uses no CPU, so no li
 FREE_STEP_S = 0.001  # of CPU for each token, which is not billed
 FROM_OUTSIDE = {-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP}
 
-_words: msgpack.Decoder[Started | Answer | Ended] = msgpack.Decoder(Started | Answer | Ended)
+_words: msgpack.Decoder[Started | MaskAnswer | Ended] = msgpack.Decoder(Started | MaskAnswer | Ended)
 
 
 class NoAnswerError(Exception):
@@ -70,12 +70,12 @@ class Grammars:
                     return f"it takes over {COMPILE_WITHIN_S} s to compile", max(process.cpu_s, COMPILE_WITHIN_S)
                 return f"the compiler failed on it, or needed over {grammar_trial.MOST_MB} MB", process.cpu_s
 
-    def start(self, task: Task) -> "_Process":
+    def start(self, task: Task) -> "_GrammarProcess":
         """It does not wait for the process."""
         try:
             ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with theirs:
-                process = _Process(ours, self._wake)
+                process = _GrammarProcess(ours, self._wake)
                 socket.send_fds(self.orders(), [b"!"], [theirs.fileno()])
         except OSError as error:
             raise LostProcessError from error
@@ -121,7 +121,7 @@ def _stop(forker: subprocess.Popen[bytes], orders: socket.socket) -> None:
     forker.wait()
 
 
-class _Process:
+class _GrammarProcess:
     """Owns the link to one grammar's process. Closing it ends the process."""
 
     def __init__(self, link: socket.socket, wake: Callable[[], object]) -> None:
@@ -140,7 +140,7 @@ class _Process:
         except OSError as error:
             raise LostProcessError from error
 
-    def answer(self, until: float) -> Answer:
+    def answer(self, until: float) -> MaskAnswer:
         while self.status is None:
             if (word := self._read(min(until, self._wake_at))) is None:
                 if (now := time.monotonic()) >= self._wake_at:
@@ -153,12 +153,12 @@ class _Process:
                 self._pid = word.pid
                 continue
             self.cpu_s = word.cpu_s
-            if isinstance(word, Answer):
+            if isinstance(word, MaskAnswer):
                 return word
             self.status = word.status
         raise LostProcessError if self.status in FROM_OUTSIDE else CostlyGrammarError
 
-    def _read(self, until: float) -> Started | Answer | Ended | None:
+    def _read(self, until: float) -> Started | MaskAnswer | Ended | None:
         try:
             self._link.settimeout(max(until - time.monotonic(), 0))
             message = self._link.recv(MESSAGE_BYTES)
@@ -181,7 +181,7 @@ class Match:
         self.task = task
         self.costly = False  # and so it will never answer again
         self._grammars = grammars
-        self._process: _Process | None = None
+        self._process: _GrammarProcess | None = None
         self._asked: list[int] | None = None
         self._mask: bytes | None = None  # after those tokens, once it has come
         self._billed_s = 0.0

@@ -6,7 +6,7 @@ from draftcell.models.base import NO_LIMIT, Job, Verified
 from draftcell.models.real.batches import run_batch
 from draftcell.models.real.cache import KvCache
 from draftcell.models.real.choice import Chooser
-from draftcell.models.real.model import PASS_TOKENS, Model
+from draftcell.models.real.model import PASS_TOKENS, CausalModel
 from draftcell.models.real.prompts import Prompt
 from draftcell.settings import ModelSettings
 
@@ -20,7 +20,7 @@ class LocalBackend:
 
     cache_sequences = NO_LIMIT
 
-    def __init__(self, model: Model, settings: ModelSettings) -> None:
+    def __init__(self, model: CausalModel, settings: ModelSettings) -> None:
         self.text, self.thread, self.vocabulary = model.text, model.thread, model.vocabulary
         self.max_batch = settings.max_batch
         self.max_batch_tokens = settings.max_batch_tokens or max(PASS_TOKENS, 2 * self.max_batch)

@@ -33,7 +33,7 @@ TRIAL_SCORED = 5
 TOLERANCE = 1e-4  # of the largest logit; rounding moves one by a twentieth of this
 
 
-class Model:
+class CausalModel:
     """Owns the weights, and the proof that its pass gives the library's logits whatever the batch."""
 
     def __init__(self, name: str, threads: int, exact: bool, context_tokens: int) -> None:

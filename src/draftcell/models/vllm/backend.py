@@ -21,10 +21,10 @@ from draftcell.models.real.files import ModelFiles
 from draftcell.models.real.generation import check_generation
 from draftcell.models.real.prompts import Prompt
 from draftcell.models.real.tokenizer import RealText
-from draftcell.models.vllm.blocks import Blocks
+from draftcell.models.vllm.blocks import KvBlocks
 from draftcell.models.vllm.drift import TEXT_TOKENS, drift
-from draftcell.models.vllm.messages import LOGIT_TYPE, TOKEN_TYPE, Row, Scores, Start
-from draftcell.models.vllm.plan import Check, Plan, passes
+from draftcell.models.vllm.messages import LOGIT_TYPE, TOKEN_TYPE, PassRow, Scores, StartVllm
+from draftcell.models.vllm.plan import Check, PassPlan, passes
 from draftcell.models.vllm.process import VllmProcess, vllm_program
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Finish
@@ -49,7 +49,7 @@ class VllmBackend:
         self.max_batch_tokens = settings.max_batch_tokens or max(BATCH_TOKENS, 2 * settings.max_batch)
         self._closed = Event()
         self._program = vllm_program(settings, self._closed)
-        self._start = Start(
+        self._start = StartVllm(
             folder=str(files.folder),
             arguments=settings.vllm_args,
             exact=settings.exact,
@@ -61,7 +61,7 @@ class VllmBackend:
         )
         self._process = despite_signals(partial(VllmProcess, self._program, self._start))
         self._loaded = loaded = self._process.loaded
-        self._blocks = Blocks(loaded.blocks, loaded.block_tokens)
+        self._blocks = KvBlocks(loaded.blocks, loaded.block_tokens)
         if self._blocks.keys < LEAST_SEQUENCES:
             self.close()
             raise EngineError(f"vLLM's cache has only {loaded.blocks} blocks, so give it more memory")
@@ -93,11 +93,11 @@ class VllmBackend:
         self._process = despite_signals(partial(VllmProcess, self._program, start))
         if self._process.loaded != self._loaded:
             raise EngineError(f"vLLM has started again as another model: {self._process.loaded}")
-        self._blocks = Blocks(self._loaded.blocks, self._loaded.block_tokens)
+        self._blocks = KvBlocks(self._loaded.blocks, self._loaded.block_tokens)
 
     def run(self, chooser: Chooser, jobs: list[tuple[Job, Prompt]]) -> Verified:
         """After an `EngineError`, it must be restarted."""
-        plan = Plan(self._blocks, self.vocabulary, self.context_tokens)
+        plan = PassPlan(self._blocks, self.vocabulary, self.context_tokens)
         checks = [plan.add(job, prompt) for job, prompt in jobs]
         for (job, _), check in zip(jobs, checks, strict=True):
             if check is not None:
@@ -119,7 +119,7 @@ class VllmBackend:
         text = np.array(self.text.encode(SENTENCE * TEXT_TOKENS), TOKEN_TYPE)[: min(TEXT_TOKENS, self.context_tokens)]
         return drift(text, self._blocks, lambda rows: self._scores(rows)[0])
 
-    def _scores(self, rows: list[Row]) -> tuple[dict[int, Scores], int]:
+    def _scores(self, rows: list[PassRow]) -> tuple[dict[int, Scores], int]:
         """By row, with the number of passes that they took."""
         scores: dict[int, Scores] = {}
         batches = list(passes(rows, self._start.max_batch, self._start.pass_tokens))

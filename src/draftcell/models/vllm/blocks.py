@@ -23,7 +23,7 @@ class Holding:
     blocks: list[int] = field(default_factory=list)
 
 
-class Blocks:
+class KvBlocks:
     """Owns the free blocks. Any `keys` texts with `tokens` tokens together fit, wherever each begins and ends."""
 
     def __init__(self, blocks: int, block_tokens: int) -> None:

@@ -10,7 +10,7 @@ import msgspec
 from draftcell.models.plugin.find import describe
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.models.vllm.cores import unbind
-from draftcell.models.vllm.messages import Loaded, Start
+from draftcell.models.vllm.messages import Loaded, StartVllm
 from draftcell.protocol.phone import encode
 
 TESTED_RELEASES = ("0.32.0",)
@@ -43,7 +43,7 @@ def check_release(version: str) -> str:
     return release
 
 
-def engine_arguments(start: Start, on_cpu: bool) -> Any:
+def engine_arguments(start: StartVllm, on_cpu: bool) -> Any:
     """The operator's arguments, with defaults that give exact replies, and the limits that the server plans by."""
     from vllm import EngineArgs
     from vllm.utils.argparse_utils import FlexibleArgumentParser
@@ -80,7 +80,7 @@ def engine_arguments(start: Start, on_cpu: bool) -> Any:
     return arguments
 
 
-def load(start: Start) -> tuple[Any, Loaded]:
+def load(start: StartVllm) -> tuple[Any, Loaded]:
     """vLLM's executor, with the weights loaded, the cache allocated and its graphs captured."""
     cores = os.sched_getaffinity(0)
 
@@ -134,7 +134,7 @@ def load(start: Start) -> tuple[Any, Loaded]:
 def main(server: Connection) -> None:
     """A pass that raises ends the process, since nobody knows what its cache then holds."""
     try:
-        executor, loaded = load(msgspec.msgpack.decode(server.recv_bytes(), type=Start))
+        executor, loaded = load(msgspec.msgpack.decode(server.recv_bytes(), type=StartVllm))
     except Exception as error:
         if not isinstance(error, EngineError):
             traceback.print_exc()

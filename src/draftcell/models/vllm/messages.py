@@ -6,7 +6,7 @@ TOKEN_TYPE = "<i4"
 LOGIT_TYPE = "<f4"
 
 
-class Start(Struct, frozen=True):
+class StartVllm(Struct, frozen=True):
     """The first message."""
 
     folder: str  # of the model's files
@@ -40,7 +40,7 @@ class Draw(Struct, array_like=True, frozen=True, gc=False):
     top_p: float = 1.0
 
 
-class Row(Struct, array_like=True, gc=False):
+class PassRow(Struct, array_like=True, gc=False):
     """One sequence of a pass, which computes the keys and values of `text` from `computed` on."""
 
     text: bytes  # from the prompt's first token, as `TOKEN_TYPE`

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from draftcell.models.base import Job
 from draftcell.models.real.cache import Ids
 from draftcell.models.real.prompts import Prompt
-from draftcell.models.vllm.blocks import Blocks, Holding
-from draftcell.models.vllm.messages import TOKEN_TYPE, Draw, Row
+from draftcell.models.vllm.blocks import Holding, KvBlocks
+from draftcell.models.vllm.messages import TOKEN_TYPE, Draw, PassRow
 from draftcell.protocol.phone import Decoding
 
 TOKEN_BYTES = np.dtype(TOKEN_TYPE).itemsize
@@ -28,11 +28,11 @@ class Check:
     length: int  # of the whole text, without the chain
 
 
-class Plan:
+class PassPlan:
     """Owns the rows of one batch. The blocks are taken as it is made, and count as computed from then on."""
 
-    def __init__(self, blocks: Blocks, vocabulary: int, context_tokens: int) -> None:
-        self.rows: list[Row] = []
+    def __init__(self, blocks: KvBlocks, vocabulary: int, context_tokens: int) -> None:
+        self.rows: list[PassRow] = []
         self._blocks = blocks
         self._vocabulary = vocabulary
         self._context_tokens = context_tokens
@@ -65,7 +65,7 @@ class Plan:
     def _compute(self, holding: Holding, text: Ids, start: int, earlier: list[int]) -> None:
         self._blocks.fit(holding, start, len(text))
         if holding.computed < len(text):
-            self.rows.append(Row(text.tobytes(), holding.computed, earlier + holding.blocks))
+            self.rows.append(PassRow(text.tobytes(), holding.computed, earlier + holding.blocks))
             holding.computed = len(text)
 
 
@@ -88,16 +88,16 @@ def draw_of(job: Job) -> Draw | None:
     return Draw(request.seed, job.position, request.temperature, rules.top_k, rules.top_p)
 
 
-def passes(rows: list[Row], most_rows: int, most_tokens: int) -> Iterator[list[tuple[int, Row]]]:
+def passes(rows: list[PassRow], most_rows: int, most_tokens: int) -> Iterator[list[tuple[int, PassRow]]]:
     """The rows in order, each with its number, cut to fit vLLM's limits. Only a row's last piece is scored."""
-    batch: list[tuple[int, Row]] = []
+    batch: list[tuple[int, PassRow]] = []
     room = most_tokens
     for number, row in enumerate(rows):
         end, computed = len(row.text) // TOKEN_BYTES, row.computed
         while end - computed > room or len(batch) == most_rows:
             piece = min(room, end - computed - row.scored)
             if piece and len(batch) < most_rows:
-                batch.append((number, Row(row.text[: (computed + piece) * TOKEN_BYTES], computed, row.blocks)))
+                batch.append((number, PassRow(row.text[: (computed + piece) * TOKEN_BYTES], computed, row.blocks)))
                 computed += piece
             yield batch
             batch, room = [], most_tokens

@@ -12,7 +12,7 @@ import msgspec
 from draftcell.models.plugin.child import Child, Program
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.models.vllm.cores import thread_variables
-from draftcell.models.vllm.messages import Loaded, Row, Scores, Start
+from draftcell.models.vllm.messages import Loaded, PassRow, Scores, StartVllm
 from draftcell.protocol.phone import encode
 from draftcell.settings import ModelSettings
 
@@ -66,7 +66,7 @@ def vllm_program(settings: ModelSettings, closed: Event) -> Program:
 class VllmProcess:
     """Owns the process. Every call blocks, and after an `EngineError` the process has ended."""
 
-    def __init__(self, program: Program, start: Start) -> None:
+    def __init__(self, program: Program, start: StartVllm) -> None:
         self._child = Child(program, encode(start))
         loaded = _decode_loaded(self._child.loaded())
         if isinstance(loaded, str):
@@ -81,5 +81,5 @@ class VllmProcess:
     def close(self) -> None:
         self._child.close()
 
-    def run(self, rows: list[Row]) -> list[Scores]:
+    def run(self, rows: list[PassRow]) -> list[Scores]:
         return _decode_scores(self._child.call(encode(rows), HUNG_S))

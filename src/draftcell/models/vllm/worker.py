@@ -8,13 +8,13 @@ import torch
 from vllm import SamplingParams
 from vllm.v1.core.sched.output import NewRequestData, SchedulerOutput
 
-from draftcell.models.vllm.messages import LOGIT_TYPE, TOKEN_TYPE, Row, Scores
+from draftcell.models.vllm.messages import LOGIT_TYPE, TOKEN_TYPE, PassRow, Scores
 from draftcell.models.vllm.sampling import choose
 from draftcell.protocol.phone import encode
 
 UNUSED_SAMPLING = SamplingParams(temperature=0)
 
-_decode_rows = msgspec.msgpack.Decoder(list[Row]).decode
+_decode_rows = msgspec.msgpack.Decoder(list[PassRow]).decode
 
 
 class Passes:
@@ -28,7 +28,7 @@ class Passes:
         """Makes the runner compute the logits of every scored token, and not those of each row's last."""
         runner = self.model_runner
         prepare = runner._prepare_inputs
-        self._rows: dict[str, Row] = {}
+        self._rows: dict[str, PassRow] = {}
         self._order: list[str] = []
 
         def prepare_scored(step: Any, counts: Any) -> tuple[Any, ...]:
@@ -59,7 +59,7 @@ class Passes:
         self._rows = {}
 
 
-def _step(rows: dict[str, Row]) -> Any:
+def _step(rows: dict[str, PassRow]) -> Any:
     step = SchedulerOutput.make_empty()
     for name, row in rows.items():
         text = np.frombuffer(row.text, TOKEN_TYPE)
@@ -70,7 +70,7 @@ def _step(rows: dict[str, Row]) -> Any:
     return step
 
 
-def _scores(logits: torch.Tensor, rows: dict[str, Row]) -> dict[str, Scores]:
+def _scores(logits: torch.Tensor, rows: dict[str, PassRow]) -> dict[str, Scores]:
     """The `rows` are in the order of the logits."""
     draws = [(row.draw, ahead) for row in rows.values() for ahead in range(row.scored)]
     tokens = choose(logits, draws)  # even with no draws, so that a GPU has finished the pass before the answer

@@ -26,7 +26,7 @@ from draftcell.net.websocket import MOST_PINGS
 from draftcell.ports import Link
 from draftcell.protocol.phone import File
 from draftcell.server.front import MODULE, wire
-from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
+from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, FrontOptions, Up
 from draftcell.settings import Fleet
 
 SILENT_S = 2.5 * wire.BEAT_S
@@ -86,7 +86,7 @@ class FrontEnd:
         self._batches: BatchLoop
         self._events: list[Down] = []
         self._frames = wire.Frames()
-        self._answers: deque[asyncio.Future[wire.Answer]] = deque()
+        self._answers: deque[asyncio.Future[wire.OptionsAnswer]] = deque()
         self._heard_at = float("inf")
         self._watching = False
         self._gather_s = self._told_back_at = 0.0
@@ -188,7 +188,7 @@ class FrontEnd:
             self._connections[number] = self._accept(link)
         elif kind == OPTIONS:
             if not (answer := self._answers.popleft()).cancelled():
-                answer.set_result(msgspec.msgpack.decode(content, type=wire.Answer))
+                answer.set_result(msgspec.msgpack.decode(content, type=wire.OptionsAnswer))
         elif kind == PING:
             if number in self._links:
                 self._links[number].answered(content)
@@ -221,7 +221,7 @@ class PhonePort(FrontEnd):
     """Owns a front's process, and what that is told to listen on and to publish."""
 
     def __init__(
-        self, clock: RealClock, options: Callable[[Fleet], Options], module: str = MODULE, *more: socket.socket
+        self, clock: RealClock, options: Callable[[Fleet], FrontOptions], module: str = MODULE, *more: socket.socket
     ) -> None:
         (down, their_down), (up, their_up) = socket.socketpair(), socket.socketpair()
         super().__init__(clock, down, up)
@@ -261,9 +261,9 @@ class PhonePort(FrontEnd):
         self._process.kill()
         self._process.wait()
 
-    async def _configure(self, fleet: Fleet, options: Options) -> dict[str, File]:
+    async def _configure(self, fleet: Fleet, options: FrontOptions) -> dict[str, File]:
         self.follow(fleet)
-        self._answers.append(answer := asyncio.Future[wire.Answer]())
+        self._answers.append(answer := asyncio.Future[wire.OptionsAnswer]())
         self.tell((OPTIONS, 0, wire.encode(options)))
         if problem := (await answer).problem:
             raise UserError(problem)

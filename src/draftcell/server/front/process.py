@@ -24,7 +24,7 @@ from draftcell.net.websocket import listen
 from draftcell.ports import Link
 from draftcell.server.front import wire
 from draftcell.server.front.downloads import Downloads, LoadedFile, hold
-from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, Options, Up
+from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAUSE, PING, READ, Down, FrontOptions, Up
 
 PR_SET_PDEATHSIG = 1
 NAP_MS = 10  # an arrival is timed to within half of this, which the estimates of links allow for
@@ -82,7 +82,7 @@ class PhoneLinks(ServerEnd):
         self._waited_s = 0.0  # the mean, for what came during the last nap
         self._turn: asyncio.Handle | None = None
         self._opened = 0
-        self._options: Options
+        self._options: FrontOptions
         self._downloads = Downloads()
         self._texts: dict[str, LoadedFile] = {}
         self._listener: asyncio.Server | None = None
@@ -113,16 +113,16 @@ class PhoneLinks(ServerEnd):
             os._exit(0)
 
     def _take_options(self, content: bytes) -> None:
-        self._configuring = self._loop.create_task(self._configure(msgspec.msgpack.decode(content, type=Options)))
+        self._configuring = self._loop.create_task(self._configure(msgspec.msgpack.decode(content, type=FrontOptions)))
 
     def connection_lost(self, error: Exception | None) -> None:
         os._exit(0)
 
-    async def _configure(self, options: Options) -> None:
+    async def _configure(self, options: FrontOptions) -> None:
         problem, files = "", {}
         if options.only_origins:
             self._options = msgspec.structs.replace(self._options, origins=options.origins)
-            self.tell(OPTIONS, 0, wire.encode(wire.Answer()))
+            self.tell(OPTIONS, 0, wire.encode(wire.OptionsAnswer()))
             return
         try:
             tls = server_context(options.tls)
@@ -147,16 +147,18 @@ class PhoneLinks(ServerEnd):
                 )
         except UserError as error:
             problem = str(error)
-        self.tell(OPTIONS, 0, wire.encode(wire.Answer(problem, {name: held.file for name, held in files.items()})))
+        self.tell(
+            OPTIONS, 0, wire.encode(wire.OptionsAnswer(problem, {name: held.file for name, held in files.items()}))
+        )
 
-    def _accept(self, link: Link) -> "Phone":
+    def _accept(self, link: Link) -> "PhoneReceiver":
         self._opened += 1
         self.links[self._opened] = link
         self.tell(OPEN, self._opened, link.address.encode())
-        return Phone(self, self._opened)
+        return PhoneReceiver(self, self._opened)
 
 
-class Phone:
+class PhoneReceiver:
     """The receiver of one link."""
 
     __slots__ = ("_number", "_phones")

@@ -17,7 +17,7 @@ from draftcell.ports import Link
 from draftcell.protocol.packed import read_phone
 from draftcell.protocol.phone import Hello
 from draftcell.server.front import wire
-from draftcell.server.front.process import Phone, PhoneLinks, ServerEnd, main
+from draftcell.server.front.process import PhoneLinks, PhoneReceiver, ServerEnd, main
 from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN
 
 NAP_MS = 2
@@ -108,7 +108,7 @@ class SharedFront(PhoneLinks):
             self._server.poll(NAP_MS)
             self.look_soon()
 
-    def _accept(self, link: Link) -> Phone:
+    def _accept(self, link: Link) -> PhoneReceiver:
         """Any worker will do to limit strangers, and to answer one that looks for a station."""
         self._opened += 1
         phone = RoutedPhone(self, self._opened, link)
@@ -116,7 +116,7 @@ class SharedFront(PhoneLinks):
         return phone
 
 
-class RoutedPhone(Phone):
+class RoutedPhone(PhoneReceiver):
     __slots__ = ("_front", "_link", "_spoken")
 
     def __init__(self, front: SharedFront, number: int, link: Link) -> None:

@@ -13,7 +13,7 @@ from draftcell.settings import TlsSettings
 LENGTH_BYTES = 4
 BEAT_S = 0.1  # the front says something at least this often
 
-# A link's number is never used twice. PING comes back once the phone has answered, and OPTIONS with an `Answer`.
+# A link's number is never used twice. PING comes back once the phone has answered, and OPTIONS with an `OptionsAnswer`.
 # OPEN carries the phone's address. PAUSE stops the reading of a link, and READ starts it again.
 # AWAY has, in place of a link, the microsecond by `time.monotonic` until which the server will read nothing.
 MESSAGE, OPEN, CLOSE, PING, OPTIONS, PAUSE, READ, AWAY = range(8)
@@ -22,7 +22,7 @@ Up = tuple[int, int, bytes, float]  # the kind, the link, the data, and when it 
 Down = tuple[int, int, bytes]
 
 
-class Options(Struct, frozen=True):
+class FrontOptions(Struct, frozen=True):
     """The first options open the port. Later ones change the certificate, the origins and the files."""
 
     host: str
@@ -38,7 +38,7 @@ class Options(Struct, frozen=True):
     only_origins: bool = False  # so no file is read, and nothing can fail
 
 
-class Answer(Struct, frozen=True):
+class OptionsAnswer(Struct, frozen=True):
     problem: str = ""
     files: dict[str, File] = {}
 

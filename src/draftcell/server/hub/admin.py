@@ -16,7 +16,7 @@ from draftcell.logbook.record import COVERS
 from draftcell.protocol.admin import Concern, Erased, ServerStatus
 from draftcell.server.admin import CELL, MOST_BODY_BYTES
 from draftcell.server.hub.crew import STARTING
-from draftcell.server.hub.life import Life
+from draftcell.server.hub.life import WorkerLife
 from draftcell.server.hub.metrics import joined_metrics
 from draftcell.settings import edition_number
 
@@ -33,7 +33,7 @@ statuses = msgspec.json.Decoder(ServerStatus)
 
 
 class ToWorker(aiohttp.BaseConnector):
-    def __init__(self, life: Life) -> None:
+    def __init__(self, life: WorkerLife) -> None:
         super().__init__()
         self._life = life
 
@@ -119,12 +119,12 @@ class ParentAdmin:
                 covers_s = 0
             return await _streamed(request, answers, _headers(worst) | {COVERS: str(covers_s)})
 
-    def _answering(self) -> list[Life]:
+    def _answering(self) -> list[WorkerLife]:
         if not (ready := self._crew.ready()):
             raise web.HTTPServiceUnavailable(text=NO_ANSWER)
         return [life for life in ready if life.silent_s < SILENT_S] or ready
 
-    def _life_for(self, request: web.Request) -> Life:
+    def _life_for(self, request: web.Request) -> WorkerLife:
         try:
             cell = int(request.match_info.get("cell") or request.query.get("cell", ""))
         except ValueError:
@@ -151,12 +151,12 @@ class ParentAdmin:
         await self._muster(request)
         return dict(enumerate(await asyncio.gather(*(self._ask(life, request) for life in self._crew.lives))))
 
-    async def _ask(self, life: Life, request: web.Request) -> web.Response:
+    async def _ask(self, life: WorkerLife, request: web.Request) -> web.Response:
         async with self._call(life, request, await request.read()) as theirs:
             return web.Response(status=theirs.status, body=await theirs.read(), headers=_headers(theirs))
 
     @asynccontextmanager
-    async def _call(self, life: Life, request: web.Request, body: bytes) -> AsyncIterator[aiohttp.ClientResponse]:
+    async def _call(self, life: WorkerLife, request: web.Request, body: bytes) -> AsyncIterator[aiohttp.ClientResponse]:
         headers = {name: request.headers[name] for name in PASSED_ON if name in request.headers}
         url = f"http://localhost{request.rel_url.raw_path_qs}"
         method = "GET" if request.method == "HEAD" else request.method

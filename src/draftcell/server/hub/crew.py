@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable
 
 from draftcell.errors import UserError
 from draftcell.replication.context import logger
-from draftcell.server.hub.life import Life
+from draftcell.server.hub.life import WorkerLife
 
 WATCH_EVERY_S = 0.1
 HUNG_S = 5.0  # its standbys have taken its cells long before
@@ -20,7 +20,9 @@ STARTING = "one of its workers is starting, so try again"
 class Crew:
     """Owns the present life of each worker. It fills `Draining`."""
 
-    def __init__(self, name: str, count: int, new_life: Callable[[int], Life], desks: list[socket.socket]) -> None:
+    def __init__(
+        self, name: str, count: int, new_life: Callable[[int], WorkerLife], desks: list[socket.socket]
+    ) -> None:
         self.lives = [new_life(number) for number in range(count)]
         self.replaced = 0
         self.ending = self.stopping = False
@@ -32,7 +34,7 @@ class Crew:
         await asyncio.gather(*(_unless_damaged(life, life.start()) for life in self.lives))
         await asyncio.gather(*(_unless_damaged(life, life.open(self._desks)) for life in self.lives))
 
-    def ready(self) -> list[Life]:
+    def ready(self) -> list[WorkerLife]:
         return [life for life in self.lives if life.ready]
 
     async def muster(self) -> bool:
@@ -121,7 +123,7 @@ class Crew:
             life.process.wait()
 
 
-async def _unless_damaged(life: Life, step: Awaitable[None]) -> None:
+async def _unless_damaged(life: WorkerLife, step: Awaitable[None]) -> None:
     """Damage fails no start. A server without workers, too, starts again as often as it finds some."""
     try:
         await step

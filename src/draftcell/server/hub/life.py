@@ -31,7 +31,7 @@ PROGRAM: tuple[str, ...] = sys.executable, "-P", "-m", WORKER
 decode = msgspec.msgpack.Decoder(Slice).decode
 
 
-class Life:
+class WorkerLife:
     """Owns the process and its sockets."""
 
     def __init__(self, parent: "Parent", number: int, fronts: int) -> None:
@@ -115,7 +115,7 @@ class Life:
 class Calls:
     """What a worker may ask of the parent."""
 
-    def __init__(self, parent: "Parent", life: Life) -> None:
+    def __init__(self, parent: "Parent", life: WorkerLife) -> None:
         self._parent = parent
         self._life = life
 

@@ -36,21 +36,21 @@ from draftcell.server.config import Config
 from draftcell.server.crowding import follow_crowding
 from draftcell.server.front import SHARED
 from draftcell.server.front.port import PhonePort
-from draftcell.server.front.wire import Options
+from draftcell.server.front.wire import FrontOptions
 from draftcell.server.hub.accepted import AcceptedFiles
 from draftcell.server.hub.admin import parent_app
 from draftcell.server.hub.brief import Brief
 from draftcell.server.hub.crew import STARTING, WATCH_EVERY_S, Crew
 from draftcell.server.hub.erasures import SharedErasures
-from draftcell.server.hub.life import Life
-from draftcell.server.hub.peer_links import Caller, HeldLinks
+from draftcell.server.hub.life import WorkerLife
+from draftcell.server.hub.peer_links import HeldLinks, IncomingPeer
 from draftcell.server.hub.plan import count_fronts
 from draftcell.server.keeper import Keeper
 from draftcell.server.signals import Signals
 from draftcell.server.trial import TrialRecord
 from draftcell.settings import Fleet
 from draftcell.verifier.messages import WorkerDemand
-from draftcell.verifier.owner import Owner
+from draftcell.verifier.owner import VerifierOwner
 from draftcell.verifier.shared import Facts
 
 
@@ -58,7 +58,7 @@ class Parent:
     """Owns the fronts, the verifier, and the settings and credentials in force, which each new worker is given."""
 
     verifier: Verifier
-    owner: Owner
+    owner: VerifierOwner
     erasures: SharedErasures
 
     def __init__(self, config: Config, workers: Workers, keeper: Keeper, stack: contextlib.AsyncExitStack) -> None:
@@ -75,7 +75,9 @@ class Parent:
         self._desks: list[socket.socket] = []
         self.fronts: list[PhonePort] = []
         # First, so that they load beside the model.
-        self.crew = Crew(self._name, workers.count, partial(Life, self, fronts=count_fronts(workers)), self._desks)
+        self.crew = Crew(
+            self._name, workers.count, partial(WorkerLife, self, fronts=count_fronts(workers)), self._desks
+        )
         stack.callback(self.crew.kill)
         for _ in range(count_fronts(workers)):
             ours, theirs = socket.socketpair()
@@ -89,7 +91,7 @@ class Parent:
         self._data = stack.enter_context(folder_to_open(config.launch.data, signals.restart))
         texts = await self._load()
         signals.catch(signal.SIGTERM)  # since it may lead a cell from here on
-        await process.listen_for_peers(config, partial(Caller, self._peers_of), stack)
+        await process.listen_for_peers(config, partial(IncomingPeer, self._peers_of), stack)
         await self.crew.start()
         self.keeper.attach(config, self._store, self.deny)
         listening_socket(config.host, config.server.port).close()  # fronts would share a port that is taken
@@ -145,12 +147,12 @@ class Parent:
     async def reload(self, fleet: Fleet) -> str:
         """One worker's last check is to have the parent take the file on. So a bad file changes nothing."""
         await self.crew.muster()
-        self._offered, later = AcceptedFiles.read(fleet), dict[Life, str]()
+        self._offered, later = AcceptedFiles.read(fleet), dict[WorkerLife, str]()
 
-        def others() -> list[Life]:
+        def others() -> list[WorkerLife]:
             return [life for life in self.crew.ready() if life not in later]
 
-        async def reload_in(life: Life) -> None:
+        async def reload_in(life: WorkerLife) -> None:
             later[life] = await life.ask_unless_ended("reload", fleet) or ""
 
         while self._offered is not None:
@@ -212,7 +214,9 @@ class Parent:
         self._stack.callback(os.close, share_folder(data, fleet.retention_s))
         self.erasures = SharedErasures(file := ErasureLog(data), partial(self.crew.tell, "erased"))
         self._stack.callback(asyncio.create_task(file.run()).cancel)
-        self.owner = Owner(verifier, self._clock, self.workers.count, process.batch_recorder(self._config, verifier))
+        self.owner = VerifierOwner(
+            verifier, self._clock, self.workers.count, process.batch_recorder(self._config, verifier)
+        )
         return files_for_phones(model.name, verifier.text)
 
     async def _watch(self) -> None:
@@ -228,7 +232,7 @@ class Parent:
         life = self.crew.lives[number if number < self.workers.count else 0]
         return life.peers if life.started else None
 
-    def _options(self, fleet: Fleet) -> Options:
+    def _options(self, fleet: Fleet) -> FrontOptions:
         mbit_s = fleet.download_mbit_s / len(self.fronts)
         return replace(self._config.phone_options(fleet), download_mbit_s=mbit_s, workers=self.workers)
 

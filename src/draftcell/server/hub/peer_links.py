@@ -26,7 +26,7 @@ class HeldLinks:
             self.links.popitem()[1].close(RESTARTING)
 
 
-class Caller:
+class IncomingPeer:
     """The receiver of one such socket."""
 
     def __init__(self, find: Callable[[int], HeldLinks | None], link: Link) -> None:

@@ -52,7 +52,7 @@ decode = msgspec.msgpack.Decoder(Verified).decode
 
 
 class FromWorker:
-    """The parent, as the ports that it fills for a worker: `OwnerPort`, `ErasureFile` and `Publisher`."""
+    """The parent, as the ports that it fills for a worker: `OwnerPort`, `ErasureFile` and `ReloadablePort`."""
 
     def __init__(self, channel: Channel, brief: Brief, fronts: list[FrontEnd]) -> None:
         self.files = brief.files
@@ -80,7 +80,7 @@ class FromWorker:
             front.follow(fleet)
 
 
-class Worker:
+class HubWorker:
     """Owns one node. Its public methods are those that the parent calls."""
 
     _node: Node
@@ -231,7 +231,7 @@ def _end(status: int = 0) -> None:
 async def run(*sockets: socket.socket) -> None:
     asyncio.get_running_loop().set_exception_handler(crash)
     async with contextlib.AsyncExitStack() as stack:
-        worker = Worker(stack, sockets)
+        worker = HubWorker(stack, sockets)
         await worker.channel.open(sockets[0].dup())
         orphaned = asyncio.create_task(worker.channel.closed.wait())
         orphaned.add_done_callback(lambda _: _end())

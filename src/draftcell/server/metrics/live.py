@@ -29,7 +29,7 @@ RECENT_SAMPLES = 60  # so that a scrape each minute misses no long wait
 WORST_S = 30
 
 
-class Totals(NamedTuple):
+class TermTotals(NamedTuple):
     at: float
     tokens: int
     drafted: int
@@ -40,7 +40,7 @@ class Totals(NamedTuple):
     sequences: int
 
 
-class Sample(Struct):
+class PageSecond(Struct):
     at: float  # like every time here, by the clock that `View.now` reads
     epoch: int
     goodput_tokens_s: float
@@ -50,7 +50,7 @@ class Sample(Struct):
     wait_s: float
 
 
-class Phone(Struct, array_like=True):
+class PhoneRow(Struct, array_like=True):
     name: str
     agreement: float | None
     length: float
@@ -66,7 +66,7 @@ class Takeover(Struct):
     reason: str
 
 
-class Event(Struct):
+class PageEvent(Struct):
     at: float
     text: str
 
@@ -84,9 +84,11 @@ class View(Struct):
     about: str
     cell: int | None
     servers: dict[str, str]  # the admin URLs of those that hold the cell
-    samples: list[Sample]  # of seconds in which it led the cell; the last are taken back if it turns out not to have
-    phones: list[Phone]
-    events: list[Event]
+    samples: list[
+        PageSecond
+    ]  # of seconds in which it led the cell; the last are taken back if it turns out not to have
+    phones: list[PhoneRow]
+    events: list[PageEvent]
     cache: CacheUse | None = None  # if the verifier has one
     fleet: str = ""  # epochs and history mean nothing from one fleet to another
     unanswered: int = 0  # riders who wait for a first token
@@ -101,7 +103,9 @@ class View(Struct):
 class Second(NamedTuple):
     at: float
     waits_s: dict[str, float]  # each phone's longest
-    sample: Sample | None  # the second of a takeover has none: another served part of it, so it would show as a slump
+    sample: (
+        PageSecond | None
+    )  # the second of a takeover has none: another served part of it, so it would show as a slump
 
 
 @dataclass
@@ -109,7 +113,7 @@ class Term:
     """One epoch in which this server leads a cell."""
 
     primary: Primary
-    totals: Totals
+    totals: TermTotals
     # A primary that was paused or cut off may have a successor, and then its slump was nobody's.
     unconfirmed: deque[Second] = field(default_factory=lambda: deque(maxlen=KEPT_SAMPLES))
 
@@ -119,7 +123,7 @@ class Live(logging.Handler):
         super().__init__(logging.INFO)
         self._node = node
         self._time = asyncio.get_running_loop().time
-        self._events: deque[Event] = deque(maxlen=KEPT_EVENTS)
+        self._events: deque[PageEvent] = deque(maxlen=KEPT_EVENTS)
         self._takeovers: defaultdict[int, deque[Takeover]] = defaultdict(lambda: deque(maxlen=KEPT_TAKEOVERS))
         self._seconds: dict[int, deque[Second]] = {}  # by cell: those in which it surely led, in any epoch
         self._terms: dict[int, Term] = {}
@@ -129,7 +133,7 @@ class Live(logging.Handler):
         self._sampled_at = self._steady_until = 0.0
 
     def emit(self, record: logging.LogRecord) -> None:
-        self._events.append(Event(self._time(), record.getMessage()))
+        self._events.append(PageEvent(self._time(), record.getMessage()))
 
     async def record(self) -> None:
         logger.addHandler(self)
@@ -233,10 +237,10 @@ class Live(logging.Handler):
         until = self._time() - (cell.context.clock.time() - term.primary.fresh_at)
         return [second for second in term.unconfirmed if second.at <= until]
 
-    def _sample(self, term: Term, new: Totals, waits_s: dict[str, float]) -> Sample:
+    def _sample(self, term: Term, new: TermTotals, waits_s: dict[str, float]) -> PageSecond:
         old = term.totals
         slots = (new.batches - old.batches) * self._node.resources.verifier.max_batch
-        return Sample(
+        return PageSecond(
             at=new.at,
             epoch=term.primary.epoch,
             goodput_tokens_s=round((new.tokens - old.tokens) / (new.at - old.at)),
@@ -246,10 +250,10 @@ class Live(logging.Handler):
             wait_s=round(max(waits_s.values(), default=0.0), 3),
         )
 
-    def _count(self, cell: Cell) -> Totals:
+    def _count(self, cell: Cell) -> TermTotals:
         meter, batches = cell.meter, self._node.resources.loop.runner.meter
         ours = meter.tokens, meter.drafted, meter.accepted, meter.saves.count, meter.saves.sum
-        return Totals(self._time(), *ours, batches.seconds.count, batches.sequences)
+        return TermTotals(self._time(), *ours, batches.seconds.count, batches.sequences)
 
 
 def _ratio(part: float, whole: float) -> float | None:
@@ -282,11 +286,13 @@ def _longest(*all_waits_s: dict[str, float]) -> dict[str, float]:
     return longest
 
 
-def _phones(cell: Cell, seconds: list[Second], unanswered: Container[str]) -> list[Phone]:
+def _phones(cell: Cell, seconds: list[Second], unanswered: Container[str]) -> list[PhoneRow]:
     longest: dict[str, tuple[float, float]] = {}
     for at, waits_s, _ in seconds:
         longest |= {name: (wait_s, at) for name, wait_s in waits_s.items() if (wait_s, at) > longest.get(name, (-1, 0))}
-    rows = [Phone(name, None, 0.0, 0.0, int(wait_s * 100) / 100, False, at) for name, (wait_s, at) in longest.items()]
+    rows = [
+        PhoneRow(name, None, 0.0, 0.0, int(wait_s * 100) / 100, False, at) for name, (wait_s, at) in longest.items()
+    ]
     if cell.service is not None:
         scheduler, shares = cell.service.scheduler, cell.service.shares.shares
         agreement = scheduler.controller.estimates.crowd.agreement.round(3).tolist()

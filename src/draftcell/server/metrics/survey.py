@@ -33,7 +33,7 @@ class Surveyed(msgspec.Struct):
     holders: dict[int, str]  # by cell: one of those that holds it
 
 
-class Survey:
+class FleetSurvey:
     """Asks every server for its status, but only while a page is open. All pages share one answer."""
 
     def __init__(self, node: Node, credentials: Credentials) -> None:
