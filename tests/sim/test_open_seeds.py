@@ -19,11 +19,6 @@ def test_these_fleets_keep_their_times(seeds):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="seeds-that-still-fail.md")
-def test_a_reply_whose_last_acks_were_held_up_does_not_expire_early():
-    assert not run_seed(311000835, only="first").failures
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="seeds-that-still-fail.md")
 def test_no_listed_server_lacks_shown_tokens():
     assert not run_seed(311000987, only="sited").failures
 

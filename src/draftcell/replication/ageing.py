@@ -8,7 +8,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from draftcell.protocol.peer import Lines, Waits
+from draftcell.protocol.peer import Lines, Piece, Waits
 from draftcell.replication.catch_up import CHUNK_SESSIONS
 from draftcell.replication.context import Context
 from draftcell.replication.core import PrimaryCore
@@ -28,6 +28,8 @@ class _Primary(PrimaryCore, Protocol):
 
     @property
     def edition(self) -> int: ...
+
+    def held_pieces(self) -> list[Piece]: ...
 
     def begin_line(self) -> None: ...
 
@@ -56,9 +58,18 @@ class Ageing:
         self._second_at = min(self._second_at + elapsed_s, now)
 
     def served(self, now: float) -> None:
-        """The clocks run one second ahead of what is confirmed at most."""
+        """Move the clocks on if a second is over.
+
+        They run one second ahead of what is confirmed at most. So an ack goes out by the end of the second after its
+        stamp, however long its write is held, and its session has the whole retention from then.
+        """
         primary, table = self._primary, self._table
-        if now < self._second_at + 1 or primary.released < self._second_seq:
+        if now + HEARTBEAT_S < self._second_at + 1:
+            return
+        if self._last_second_held():
+            self._second_at = now + HEARTBEAT_S - 1  # so this second outlasts the hold, which may end at any moment
+            return
+        if now < self._second_at + 1:
             return
         self._second_at = max(self._second_at + 1, now - HEARTBEAT_S)
         ticked = lines.ticked(table.lines, table.line, self._retention_s)
@@ -68,6 +79,13 @@ class Ageing:
         self._second_seq = primary.seq + 1
         self.close_others()
         self._last_retention_s = primary.retention_s
+
+    def _last_second_held(self) -> bool:
+        """Whether the write that began this second is not yet released, or one with a stamp of the second before."""
+        primary = self._primary
+        if primary.released < self._second_seq:
+            return True
+        return any(piece.touched == self._table.clock - 1 for piece in primary.held_pieces())
 
     def meet(self, theirs: Lines, waits: Waits) -> None:
         """Take another copy's clocks, marks and waits."""
