@@ -2,8 +2,12 @@
 
 import pytest
 from sim.test_expiry_by_line import QUIET
+from sim.test_verdicts import found, servers_keep_text_for
 from simulated import Probe, running, stored
 
+from draftcell.lab.sim.custody import Custody
+from draftcell.lab.sim.findings import Harm
+from draftcell.lab.sim.world import Process
 from draftcell.protocol import phone as wire
 
 ONE_TOKEN = wire.Request("And the first train?", 1, 1)
@@ -38,9 +42,11 @@ def kept_after_a_held_ack_s(sim, held_s):
     sim.run_until(lambda: stored(sim, ONE_TOKEN), 1, "the reply to be made", step_s=0.0002)
     probe.send(wire.Leave())
     hold_writes(sim, held_s)
-    sim.run_for(RETENTION_S - 1)
-    sim.run_until(lambda: stored(sim, ONE_TOKEN) is None, 5, "the reply to expire", step_s=0.005)
-    return sim.now_s - sent_s[0]
+    sim.run_for(RETENTION_S - 3)
+    sim.run_until(lambda: stored(sim, ONE_TOKEN) is None, 7, "the reply to expire", step_s=0.005)
+    kept_s = sim.now_s - sent_s[0]
+    sim.run_for(1)  # for the judge's next audit
+    return kept_s
 
 
 @pytest.mark.parametrize("held_s", [1.3, 1.35, 1.4, 1.45, 1.5])
@@ -63,3 +69,26 @@ def test_a_second_waits_for_the_last_ones_tokens_although_a_heartbeat_has_overta
     primary.write([piece], lambda: released_in.append(primary.table.clock))
     sim.run_for(1.5)
     assert released_in == [piece.touched + 1]
+
+
+def judged_with_clocks_at(rate, monkeypatch):
+    start = Process.__init__
+    monkeypatch.setattr(Process, "__init__", lambda process, world, *_: start(process, world, rate))
+    sim = running(QUIET, retention_s=RETENTION_S, for_s=0)
+    Custody(sim, sound=True)
+    sim.run_for(3)
+    return sim
+
+
+@pytest.mark.parametrize("held_s", [1.2, 1.3, 1.4])
+def test_the_judge_lets_a_server_count_by_its_own_fast_clock(held_s, monkeypatch):
+    sim = judged_with_clocks_at(1.1, monkeypatch)
+    assert kept_after_a_held_ack_s(sim, held_s) < RETENTION_S - 1
+
+
+@pytest.mark.parametrize("rate", [1, 1.05])
+def test_but_it_catches_a_reply_that_goes_two_seconds_early_by_that_clock(rate, monkeypatch):
+    servers_keep_text_for(RETENTION_S - 2, monkeypatch)
+    sim = judged_with_clocks_at(rate, monkeypatch)
+    with found(Harm.EARLY):
+        kept_after_a_held_ack_s(sim, 1.3)

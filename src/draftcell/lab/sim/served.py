@@ -23,6 +23,7 @@ class CellServedTime:
 
     def __init__(self) -> None:
         self.slots: list[float] = []  # when each was
+        self.counted_s = [0.0]  # before each and after the last, as `ServedTime.seconds` counts
         self.steady = 0  # the slots that no cell could fail to count
         self.spell = 0  # how many in a row one primary has now served
         self.primary: tuple[Machine, int] | None = None  # with its epoch
@@ -54,8 +55,12 @@ class ServedTime:
         cluster.world.after(SLOT_S, self._sample)
 
     def seconds(self, cell: int, until: float) -> float:
-        """`until` is by the world's clock."""
-        return bisect_right(self._cells[cell].slots, until) * SLOT_S
+        """The service up to `until`, which is by the world's clock.
+
+        A server has only its own clock to go by, so a slot counts for more while a server with a fast one serves.
+        """
+        service = self._cells[cell]
+        return service.counted_s[bisect_right(service.slots, until)]
 
     def next_slot(self, cell: int) -> int:
         return len(self._cells[cell].slots)
@@ -77,16 +82,20 @@ class ServedTime:
     def _sample(self) -> None:
         cluster = self._cluster
         removed = cluster.stations.keys() - {cell.id for cell in cluster.fleet.cells}
-        claimed = {cell for machine in cluster.machines.values() for cell in served_by(machine)}
+        rates: dict[int, float] = {}  # of the fastest clock that serves each cell, but no slower than true time
+        for machine in cluster.machines.values():
+            for cell in served_by(machine):
+                rates[cell] = max(rates.get(cell, 1.0), machine.process.rate)
         latest = {cell: (machine, epoch) for machine, cell, epoch in primaries(cluster)}
         for cell in cluster.stations:
             service, slot = self._cells[cell], 1 << self.next_slot(cell)
-            served = cell in claimed and service.credit > 0
+            served = cell in rates and service.credit > 0
             primary = latest.get(cell) if served else None
             service.follow(primary)
             service.credit -= served
             if served or cell in removed:
                 service.slots.append(cluster.world.now)
+                service.counted_s.append(service.counted_s[-1] + SLOT_S * rates.get(cell, 1.0))
             if service.spell >= SETTLING_SLOTS:
                 service.steady |= slot
             if primary:

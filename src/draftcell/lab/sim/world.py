@@ -83,16 +83,16 @@ class Process:
         self.alive = True
         self.paused = False
         self.busy_s = 0.0  # of computing
+        self.rate = rate  # of its clock
         self.date_error_s = 0.0
         self.children: list[Process] = []  # which share its clock, and pause and die with it
         self._world = world
-        self._rate = rate
         self._offset_s = offset_s
         self._timers: dict[ProcessTimer, None] = {}
         self._backlog: list[tuple[object, Callback]] = []
 
     def time(self) -> float:
-        return self._world.now * self._rate + self._offset_s
+        return self._world.now * self.rate + self._offset_s
 
     def date(self) -> float:
         return self._world.date() + self.date_error_s
@@ -104,7 +104,7 @@ class Process:
         return self.cpu_s()
 
     def local(self, true_time: float) -> float:
-        return true_time * self._rate + self._offset_s
+        return true_time * self.rate + self._offset_s
 
     def call_at(self, when: float, callback: Callback) -> "ProcessTimer":
         timer = ProcessTimer(self._timers, when, callback)
@@ -144,7 +144,7 @@ class Process:
             child.jump(seconds)
 
     def adopt(self, child: "Process") -> None:
-        child._rate, child._offset_s, child.date_error_s = self._rate, self._offset_s, self.date_error_s
+        child.rate, child._offset_s, child.date_error_s = self.rate, self._offset_s, self.date_error_s
         self.children.append(child)
 
     def kill(self) -> None:
@@ -156,7 +156,7 @@ class Process:
 
     def _arm(self, timer: "ProcessTimer") -> None:
         # The nanosecond keeps rounding from firing a timer before its time by this clock.
-        self._world.call_at((timer.when - self._offset_s) / self._rate + 1e-9, partial(self.run, self, timer.fire))
+        self._world.call_at((timer.when - self._offset_s) / self.rate + 1e-9, partial(self.run, self, timer.fire))
 
 
 class ProcessTimer:
