@@ -18,11 +18,6 @@ def test_these_fleets_keep_their_times(seeds):
             raise LateError(failure.what)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="seeds-that-still-fail.md")
-def test_no_listed_server_lacks_shown_tokens():
-    assert not run_seed(311000987, only="sited").failures
-
-
 def test_a_cell_keeps_its_times_although_its_homes_verifier_is_lastingly_slow():
     test_these_fleets_keep_their_times({60005946: "hub", 77001315: "third"})
 

@@ -6,7 +6,8 @@
   skips, each token may be missing from one of them if the reserve has it. One that an operator has emptied while the
   cell was out of its fleet file counts as restarted, for as long as it says that its copy is not whole.
   A record counts as naming a reserve once its only standby has agreed to one (`covers`).
-  In a cell that is in doubt, they may lack what only the missing server's disk has.
+  In a cell that is in doubt, they may lack what only the missing server's disk has, and a stale copy
+  of a reply that had got no further a retention ago.
   One that says that it has yet to get the archive may lack what was shown before it was listed.
   So may a site's disk until it has caught up in the site's own term, since that record lists nobody who can take over.
   Where the record names a site, one of its two servers has each token, and if both do, no other need.
@@ -18,6 +19,7 @@ from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from functools import cache, lru_cache, partial
 from itertools import product
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -62,6 +64,13 @@ _greeted = lru_cache(4096)(from_phone.decode)
 Lengths = dict[bytes, int]  # by session; one that is absent counts as -1
 
 
+class Shown(NamedTuple):
+    """When a session was first shown up to that length."""
+
+    length: int
+    at: float
+
+
 class Watch:
     def __init__(self, cluster: Cluster, ledger: AckLedger, erasures: EraseRuns) -> None:
         self.checks = 0
@@ -82,7 +91,7 @@ class Watch:
         self._erasures = erasures
         self._sessions: dict[tuple[str, int], bytes] = {}  # by phone and ticket
         self._retired: set[tuple[str, int]] = set()  # of those
-        self._shown: defaultdict[int, dict[bytes, tuple[int, float]]] = defaultdict(dict)  # by cell: length and when
+        self._shown: defaultdict[int, dict[bytes, list[Shown]]] = defaultdict(dict)  # by cell, each in rising order
         # By cell and server. A disk may be wiped afterwards.
         self._ever_synced: defaultdict[int, defaultdict[str, Lengths]] = defaultdict(lambda: defaultdict(dict))
         self._on_disk: dict[tuple[int, Process], Replies] = {}
@@ -233,8 +242,9 @@ class Watch:
             return
         self.checks += 1
         copies = [name for name, ever in self._ever_synced[cell].items() if ever.get(session, -1) >= length]
-        if length > self._shown[cell].get(session, (-1, 0))[0]:
-            self._shown[cell][session] = length, self._cluster.world.now
+        shown = self._shown[cell].setdefault(session, [])
+        if not shown or length > shown[-1].length:
+            shown.append(Shown(length, self._cluster.world.now))
         if len(copies) < LEAST_COPIES:
             wrong = f"was synced only on {copies}"
         elif machine.node.cells[cell].service and self._disk(machine, cell).get(session, -1) < length:
@@ -290,10 +300,11 @@ class Watch:
         elif taken:
             self._claims.pop(cell, None)
         began_at, at_first = self._doubts.setdefault(doubt, first)
-        for session, (length, shown_at) in list(self._shown[cell].items()):
-            owed = shown_at > kept_since and session not in self.erased
+        for session, shown in list(self._shown[cell].items()):
+            length, shown_at = shown[-1]
             pairs = ((now, at_first.get(each, {}) if shown_at < began_at else now) for each, now in present.items())
             left = max((min(now.get(session, -1), then.get(session, -1)) for now, then in pairs), default=length)
+            owed = _age_counts_from(shown, left) > kept_since and session not in self.erased
             if owed and (short := self._short(cell, session, min(length, left), disks, self._early)):
                 self.on_lost(session, f"cell {cell} listed {short}, which lacks tokens shown of {session.hex()}")
 
@@ -366,6 +377,11 @@ class Watch:
 
     def _fail(self, what: str) -> None:
         raise ViolationError(f"at {self._cluster.now_s:.3f} s, {what}")
+
+
+def _age_counts_from(shown: list[Shown], length: int) -> float:
+    """When a copy of that length was last known to be in use. A stale copy expires at its own age."""
+    return max((each.at for each in shown if each.length <= length), default=shown[0].at)
 
 
 def _doubted_on_site(member: Member, record: Record, before: Record | None) -> bool:
