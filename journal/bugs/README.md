@@ -441,6 +441,8 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A slow verifier refused even a lone rider](lone-rider-is-refused.md) | fixed | the tests of real models, on busy cores |
 | [A phone with no drafter lost its request if it moved before admission](notice-is-unknown-after-a-move.md) | fixed | [designing notices](../notices.md#phones-fetch-it) |
 | [A record lists a paused site disk that lacks shown tokens](paused-site-disk-stays-listed.md) | fixed | a tester of admission, in seed 207000037 of the fleet `sited` |
+| [A reply whose last ack was held expired early](held-ack-expires-early.md) | fixed | `chaos` |
+| [A primary in doubt lacked the stale start of a reply](stale-start-expires-in-doubt.md) | fixed | `chaos` |
 | [A deposed primary sent one more token](deposed-primary-sent-a-token.md) | fixed | [the nineteenth check of the promises](../promise-checks.md#the-nineteenth-check) |
 | [A grammar got round the compulsory system prompt](grammar-writes-a-system-turn.md) | fixed | a tester of saved state and the rules |
 | [An ask that crossed another under moderation was never answered](crossing-asks-under-moderation.md) | fixed | a tester of saved state and the rules |

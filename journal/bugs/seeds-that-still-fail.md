@@ -18,8 +18,8 @@ These fail at 44cbeef1. Time ran out before any fix was tried. The causes come f
 | 103000058 and 101001146 `models` | Not home in 30 s | In a change of model, the drained home became a standby again only 29 and 30 s after the fault's end. In the second it was still draining, while replies of the old model ran. The first went home 1.2 s after the alarm. |
 | 302000019 `models`, at 8bbed455 | The same | Not traced. It failed before the servers became calm too. 60005946 and 82000005 passed at that commit, with no fix. |
 | 311000031 and 311000229 `hub`, at 80c575f0 | Waits of 2.9 and 2.2 s | Not traced. The second passes with the trickle off, but its late rider had no pass, and the last was given 11 s before. |
-| 311000987 `sited`, at 80c575f0 | **A record listed a server that lacked shown tokens** | Not replayed. [A like alarm](paused-site-disk-stays-listed.md) was false, but this one may not be. |
-| 311000835 `first`, at 80c575f0 | **Text expired early** | It went 14.4 s after its last ack, with a retention of 15 s. Its last four acks came together, just after a slow disk's repair, so its age may count from when they were made. Not traced further. |
+| 311000987 `sited`, at 80c575f0 | A record listed a server that lacked shown tokens | [A false alarm](stale-start-expires-in-doubt.md), which is mended |
+| 311000835 `first`, at 80c575f0 | Text expired early | [An ack was held, and a clock was fast.](held-ack-expires-early.md) It is fixed. |
 | 311000690 `notices` and 311000833 `models`, at 80c575f0 | A cell showed no token; a helper checked a cell that does not lend | Rules of the bench. Not replayed. |
 | 311000257 `notices`, at 80c575f0 | A cell had 10 of its 11 notices | Not traced. It is a rule of the bench, and no text was wrong. |
 | 101000691 `second` | The same | It took 31 s, after a slow spell of its home's verifier. |
