@@ -29,6 +29,10 @@ CASES = {
         [CRASHED],
         ["record of tokens 1 to 8.", "b took the cell over: a is lost.", "The next token came after 1.5 s"],
     ),
+    "one token before a crash, and one after": (
+        [record("finished", **SERVED, server="b", resumed=True, position=1, tokens=1)],
+        ["has a record of token 1.", "b made 1 token in"],
+    ),
     "a move": (
         [
             record("moved", **SERVED, tokens=8),

@@ -25,7 +25,7 @@ COMMANDS = {
     },
     "Run a fleet": {
         "serve": "Run one server.",
-        "enforce": "Hold real phones to their uplink shares, on a Linux gateway.",
+        "enforce": "Hold real phones to their uplink shares, on a Linux router.",
         "status": "Show every cell's primary, standbys, phones and goodput.",
         "why": "Explain what became of a rider's requests, and why she waited.",
         "usage": "Add up the latest requests and tokens, by cell or by rider.",

@@ -21,7 +21,7 @@ log = logging.getLogger(__name__)
 
 
 def enforce(*, fleet: Path, device: str, cell: int = 0, listen: str | None = None) -> None:
-    """Hold a cell's real phones to their uplink shares with `tc`, on the Linux gateway that they enter by.
+    """Hold a cell's real phones to their uplink shares with `tc`, on the Linux router that they enter by.
 
     It needs CAP_NET_ADMIN, and removes its rules when it stops.
     It follows `draftcell apply`. SIGHUP reads the secrets and certificates again.

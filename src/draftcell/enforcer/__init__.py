@@ -1,1 +1,1 @@
-"""A shaper for real phones, which runs on the Linux gateway that their traffic enters by."""
+"""A shaper for real phones, which runs on the Linux router that their traffic enters by."""

@@ -65,7 +65,7 @@ def tell(story: Story, stations: Mapping[int, str]) -> list[str]:
         if record.cell is not None and record.cell != first.cell:
             lines.append(f"At {_date(record.at)} it was asked for at {_station(record.cell, stations)}.")
         if record.resumed and record.position > tokens:
-            lines.append(f"No server that answered has a record of tokens {tokens + 1} to {record.position}.")
+            lines.append(f"No server that answered has a record of {_positions(tokens + 1, record.position)}.")
         lines += [*_waits(record), *_seating(record), *_tokens(record), _ending(record)]
         tokens, first = max(tokens, record.position + record.tokens), record
     return lines
@@ -125,7 +125,7 @@ def _tokens(record: RequestRecord) -> Iterator[str]:
         yield f"The first token came after {_seconds(record.first_token_ms)}, for {prompt}."
     else:
         yield f"The first token came after {_seconds(record.first_token_ms)}."
-    made = f"{record.server} made {record.tokens:,} tokens in {_seconds(record.end_ms - record.admitted_ms)}"
+    made = f"{record.server} made {_amount(record.tokens)} in {_seconds(record.end_ms - record.admitted_ms)}"
     if record.verifier not in ("", record.server):
         made += f", on the verifier of {record.verifier}"
     if record.longest_wait_ms:
@@ -153,6 +153,14 @@ def _date(at: float) -> str:
 
 def _seconds(ms: int) -> str:
     return f"{ms / 1000:.2f} s" if ms < 1000 else f"{ms / 1000:.1f} s"
+
+
+def _positions(first: int, last: int) -> str:
+    return f"token {first}" if first == last else f"tokens {first} to {last}"
+
+
+def _amount(tokens: int) -> str:
+    return "1 token" if tokens == 1 else f"{tokens:,} tokens"
 
 
 def _times(count: int) -> str:
