@@ -300,7 +300,7 @@ These were weaker.
 | The same excuse made two seeds pass. | [A hub passes one cell over.](bugs/hub-passes-a-cell-over.md) | An expected failure |
 | Any `Wait` counted as asking for the phone's last session. | A revival, while the phone waited for another reply. The planted one was still caught, but only as overdue. | It counts for its own ticket. `test_storm_checks.py` plants it. |
 | The model excused any request while any cell doubted under the short retention. | It was used in 202 of 1,500 such histories, and needed in one. | Only a cell that is asked, has missed the edit and has run out its retention. It is used in 63 of 3,000, and none fails. |
-| The model excuses a reply that expired where it moved to. | It was needed in one of 3,000 histories, whose [rider never stopped asking](bugs/expired-while-asking.md#a-second-reading). | The excuse stays, and that history is an expected failure. |
+| The model excuses a reply that expired where it moved to. | It was needed in one of 3,000 histories, whose [rider never stopped asking](bugs/expired-while-asking.md). | The excuse stays, and that history is an expected failure. |
 | The test of staff where riders hold every share was removed. | A second cause of their refusal | It is back, as an expected failure. |
 
 These are still weaker than they were.

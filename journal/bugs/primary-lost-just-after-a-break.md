@@ -7,7 +7,7 @@ Found by: a review of eased tests. 4e6c0235 had moved a test's kill out of this 
 ## How it shows
 
 In a fleet of four, a standby dies while the store is down. The store returns, and the primary lists another standby, and dies at once. No rider gets a token until one of the two dead servers returns.
-Nothing is lost, and every reply goes on within 5 s of that return. The manual lists this stop, but the brief allows a failover 5 s.
+Nothing is lost, and every reply goes on within 5 s of that return. The manual lists this stop, but it promises a failover 5 s.
 
 ## What causes it
 
