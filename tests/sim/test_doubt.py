@@ -2,6 +2,7 @@
 
 from contextlib import nullcontext
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 from planted import planted
@@ -12,6 +13,7 @@ from simulated import LONG, Probe, acks_sent, doubts, events, flowing, running, 
 from draftcell.lab.sim.records import RecordClient
 from draftcell.lab.sim.world import ViolationError
 from draftcell.protocol import phone as wire
+from draftcell.protocol.peer import Record
 
 EVERYONE = set(range(6))
 
@@ -129,6 +131,55 @@ def test_a_restored_store_allows_no_second_primary(side, bug):
         split_and_restore(side)
 
 
+def unlist_both_unawares(sim, monkeypatch):
+    """The swap by which s0 unlists the last of its standbys lands, but s0 is cut off before the answer comes."""
+    swap, repairs = RecordClient.swap, []
+
+    def unanswered(client, cell, old, new, done, failed):
+        if not repairs and not {"s1", "s2"} & set(msgspec.json.decode(new, type=Record).names):
+            sim.store.swap(cell, old, new)
+            repairs.extend(sim.faults.cut_from_records(sim.machines[name]) for name in ("s0", "s3"))
+        swap(client, cell, old, new, done, failed)
+
+    monkeypatch.setattr(RecordClient, "swap", unanswered)
+    sim.run_until(lambda: repairs, 5, "the swap")
+    return repairs
+
+
+def restore_after_a_lost_answer(seen, first, monkeypatch):
+    """Each pair reaches the restored store in turn. Neither can tell whether the other went on, so neither may."""
+    sim, leaders, standbys = wavering(LONG_REPLIES, servers=4), ("s0", "s3"), ("s1", "s2")
+    probe = rider(sim)
+    sim.run_for(1)
+    snapshot = dict(sim.store.values)
+    heal = sim.faults.cut(between(leaders, standbys))
+    reconnect = {"standbys": [sim.faults.cut_from_records(sim.machines[name]) for name in standbys]}
+    reconnect["primary"] = unlist_both_unawares(sim, monkeypatch)
+    if seen:  # the standbys read the record that unlists them
+        for repair in reconnect["standbys"]:
+            repair()
+        assert not flowing(sim, 3)
+        reconnect["standbys"] = [sim.faults.cut_from_records(sim.machines[name]) for name in standbys]
+    sim.store.restore(snapshot)
+    acks = {name: acks_sent(sim, machine) for name, machine in sim.machines.items()}
+    for repairs in (reconnect.pop(first), *reconnect.values()):
+        for repair in repairs:
+            repair()
+        sim.run_for(8)
+    if any(acks.values()):
+        raise ViolationError("a pair served by itself")
+    heal()
+    sim.settle()
+    reaches_the_mark(sim, probe)
+
+
+@pytest.mark.parametrize("bug", [None, "a store that is believed after any break"])
+@pytest.mark.parametrize(("seen", "first"), [(False, "primary"), (False, "standbys"), (True, "primary")])
+def test_nor_does_one_that_has_forgotten_a_swap_whose_answer_was_lost(seen, first, bug, monkeypatch):
+    with planted(bug) if bug else nullcontext(), pytest.raises(ViolationError) if bug else nullcontext():
+        restore_after_a_lost_answer(seen, first, monkeypatch)
+
+
 def test_a_store_that_restarts_costs_the_next_failover_nothing():
     sim = running(servers=4)
     sim.faults.inject("etcd_down")()
@@ -240,7 +291,7 @@ def test_a_cell_that_is_put_back_after_its_copies_were_dropped_serves_again():
     assert stored(sim, LONG) is None
 
 
-def test_a_stop_that_was_not_the_primarys_fault_gives_it_no_reason_to_hand_over():
+def test_a_stop_that_was_not_the_leaders_fault_gives_it_no_reason_to_hand_over():
     sim = running(servers=4, station_round_trip_ms=30)
     sim.store.swap_late = lambda *swap: None
     mend, primary, delays_s = sim.store.cut_off(None), sim.primary().node.cells[0].replica.role, []

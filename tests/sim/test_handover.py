@@ -286,9 +286,14 @@ def test_a_full_cell_with_slow_saves_is_thinned_before_a_planned_handover():
     sim = running(riders, max_batch=64, fixed_ms=120, station_round_trip_ms=60, hardware=hardware)
     old = sim.primary()
     old.node.drain()
-    handover = old.node.cells[0].service.handover
-    sim.run_until(lambda: handover.unsafe, 1, "the move to be found too long")
-    sim.run_until(lambda: sim.primary() is not old, 26, "replies to end, with newcomers refused, and then a handover")
+    service = old.node.cells[0].service
+    sim.run_until(lambda: service.handover.unsafe, 1, "the move to be found too long")
+    since_s, seated = sim.now_s, len(service.scheduler.seats)
+    took_s = sim.run_until(lambda: sim.primary() is not old, 26, "replies to end, and then a handover")
+    # The time follows noisy estimates of the move, and is 17 to 22 s in six seeds. Its two factors are steadier.
+    left = len(service.scheduler.seats)
+    assert (seated - left) / took_s > 10.5 and left > seated / 2
+    assert not events(sim, "admit", since_s + 1)
     assert sim.conclude().waits.longest_without_fault_s < 1.5
 
 
