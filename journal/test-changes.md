@@ -597,3 +597,21 @@ A tester who wrote none of these read the six commits whose titles say that they
 | 88375e86 | Seed 302000019 replaces 77001315 among the expected failures. | As strict, since another test requires 77001315 to pass. But the test stops at its first late seed, so the other three are not run, and 82000005 stays listed although it passed. The new failure is recorded, and not traced. |
 | 43da0b4f | The sender of spans is stopped by SIGTERM, for SIGINT. | Justified, and every assertion is the same. The test no longer shows that Ctrl-C ends the command. |
 | 9383835a | An expected failure must now pass. | Stricter, with a real fix. The title says that a hub is started, but the test only names the accepted files. |
+
+## From 3b418e71 to d7f0669c
+
+A tester who wrote none of these read all six commits, and ran each seed that they name by itself. No checker changed, and only one existing test.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 9e4fda96 | Three seeds leave the list of late ones, and two join it. | The three do pass, with no fix, and no test requires them to. But 311000229, which joined, passes at d7f0669c too. The test stops at its first late seed, so it cannot tell. |
+| 9e4fda96, d7f0669c | Two new expected failures, of an early expiry and of a listed server that lacks tokens. | Each fails as its name says. Each would accept any other failure as well. |
+| 5c546cc3 | Two new tests of passes. | They close both gaps that were found in 6266bdd8. The one about the heirs' caches fails on the old code. |
+
+### Three tests that had become weaker
+
+| Test | Now |
+| --- | --- |
+| A full cell has 26 s to thin, for 22 s | The 26 s stay. Six seeds take 16.6 to 22.4 s, by when a noisy estimate first fits, so 22 s would fail two of them. But all six shed 11.8 to 12.2 seats a second, and keep over half. The test now wants 10.5 a second and half, and no newcomer after the first second. So a drain that is a sixth slower fails. |
+| The restored store, with no late swap | A new script lets the primary's swap unlist both standbys while its answer is lost, and then restores the store. No pair may serve alone, and no token may be lost. All three of its cases catch a planted server that believes a restored store. |
+| The deaf primary | A new script fails without the old fix. It also showed [that the fix was only half](bugs/deaf-primary-misleads-the-election.md#a-script-that-shows-it), and the rest is now mended. |
