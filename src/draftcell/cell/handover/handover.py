@@ -31,9 +31,15 @@ UNREACHED = "phones do not reach it"
 UNSHAPED = "it does not reach the shaper"
 
 
-def _warm(roomy: Successor, fit: list[Successor], plight: Plight) -> Successor:
-    """As in an election, a cached text counts for more than room for its turns, since it may take many rounds."""
-    warm = (each for each in fit[: fit.index(roomy)] if each.condition.willing and not each.condition.cold)
+def _warm(roomy: Successor, fit: list[Successor], listed: list[Successor], plight: Plight) -> Successor:
+    """As in an election, a cached text counts for more than room for its turns, since it may take many rounds.
+
+    A primary whose writes go unconfirmed may itself be deaf. So a warm standby that it does not hear is asked once.
+    """
+    rivals = fit[: fit.index(roomy)]
+    if plight.reason == rule.UNCONFIRMED:
+        rivals += [each for each in listed if each not in fit and each.passed_over_at == -inf]
+    warm = (each for each in rivals if each.condition.willing and not each.condition.cold)
     return next((each for each in warm if roomy.condition.cold and rule.lagging(plight, each.condition)), roomy)
 
 
@@ -95,7 +101,8 @@ class Handover:
                 if plight.unreached and reached:
                     self._ask(successor, UNREACHED, 0.0, now)
                 elif rule.lagging(plight, successor.condition):
-                    self._ask(_warm(successor, fit, plight), plight.reason, plight.lag_s, now)
+                    chosen = _warm(successor, fit, self.successors.listed, plight)
+                    self._ask(chosen, plight.reason, plight.lag_s, now)
                 else:
                     self._ask(successor, OVERFULL, 0.0, now)
                 return True
