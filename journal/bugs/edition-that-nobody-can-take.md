@@ -32,7 +32,7 @@ Being out of date is relative. A server stands aside only once another has said 
 
 ## What it cost
 
-One field in a server's condition.
+Nothing. At first the reason for leaving was a field of the condition that servers send each other, although only its own server read it. That one byte shifted every simulated run, and [one seed then had a late token](seeds-that-still-fail.md).
 
 ## The tests
 

@@ -113,6 +113,7 @@ class Cell:
                     self._relayed.bridge(seats.by_phone, now)
                 self._relayed.release_bridges(seats.by_phone, now)
                 own = replace(self.condition(), resumes_s=self._resume_cost.latest_s * len(self.connections))
+                service.handover.only_outdated = self._only_outdated
                 service.consider_handover(now, own, bool(self._relayed), self._relayed.bridged)
                 self._review_spares(service, now)
                 if service.handover.leaving:  # it is looking for a moment, which a regular beat could keep missing
@@ -165,6 +166,11 @@ class Cell:
         return self.service is not None and self.service.session_manager.open
 
     @property
+    def _only_outdated(self) -> bool:
+        resources = self._resources
+        return resources.outdated and not (resources.draining or resources.misdated)
+
+    @property
     def _notice(self) -> str:
         return self.service.session_manager.board.version if self.service and self.serving else ""
 
@@ -211,12 +217,11 @@ class Cell:
         cpu = resources.shortage.starved, resources.cost.cpu.seats(1.0)
         stuck = resources.outdated or resources.misdated
         unfit, leaving = stuck and self.service is None, stuck and self.service is not None
-        only_outdated = resources.outdated and not (resources.draining or resources.misdated)
         move = now < self.unshaped_at + rule.UNSHAPED_S, self._resume_cost.rider_s * len(self.connections)
         limping = sound and leads and stalls.stalling and not (hung or unfit)
         healthy, draining = healthy and not unfit, resources.draining or leaving
         pace = runner.latest_batches(now), self._syncs.usual_s
-        return Condition(healthy, draining, *load, leads, *settings, *cpu, *move, hung, limping, *pace, only_outdated)
+        return Condition(healthy, draining, *load, leads, *settings, *cpu, *move, hung, limping, *pace)
 
     def _inheriting(self) -> bool:
         """Whether another cell is on its way to this server, or has only just come."""

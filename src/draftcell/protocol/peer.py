@@ -264,7 +264,6 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
     limping: bool = False  # it is unhealthy only because its process keeps stalling
     batches: Batches = Batches()
     sync_s: Seconds = 0.0  # that its disk's recent writes have usually taken
-    only_outdated: bool = False  # it would rather not lead, but only because it cannot take a later edition
 
     @property
     def retention(self) -> Retention:

@@ -58,6 +58,7 @@ class Handover:
         self.reason = ""  # for which a standby is being asked to take the cell
         self.asked = ""  # the last to be asked, if that was for a drain or the return home
         self.home_steady_s = USUAL_S  # for which the home must have kept up
+        self.only_outdated = False  # this server is leaving only because it cannot take a later edition
         self._context = context
         self._primary = primary
         self._reach = reach
@@ -111,7 +112,7 @@ class Handover:
     def _planned(self, fit: list[Successor], own: Condition, plight: Plight, now: float) -> bool:
         """True while a successor is awaited."""
         staying = [each for each in fit if not each.condition.draining]
-        if own.only_outdated:  # a standby with the same edition may just not have failed at the next one yet
+        if self.only_outdated:  # a standby with the same edition may just not have failed at the next one yet
             staying = [each for each in staying if each.condition.edition > own.edition]
         if own.draining:
             self.held = "" if staying else "no standby is fit to take the cell"
