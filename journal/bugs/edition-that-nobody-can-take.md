@@ -32,7 +32,9 @@ Being out of date is relative. A server stands aside only once another has said 
 
 ## What it cost
 
-Nothing. At first the reason for leaving was a field of the condition that servers send each other, although only its own server read it. That one byte shifted every simulated run, and [one seed then had a late token](seeds-that-still-fail.md).
+Nothing. At first the reason for leaving was a field of the condition that servers send each other, although only its own server read it. That one byte shifted every simulated run, and one seed then had a late token.
+
+That late token is a fault of its own, which taking the byte away only hides. At 86f34986, in seed 82000124 of `notices`, a running reply of cell 3 waits 2.5 s, from 4 s after its cell has left a full disk. The wait begins a second before any return home is considered, so the handover is not its cause. It was not traced further.
 
 ## The tests
 

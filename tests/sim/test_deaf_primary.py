@@ -1,4 +1,4 @@
-"""A primary that goes deaf loses one standby before the other. Its cell should still go to the one with a warm cache."""
+"""A primary that goes deaf loses one standby before the other. Its cell should still go to the warm one."""
 
 import pytest
 from sim.test_prefill import running
