@@ -118,6 +118,7 @@ class BatchLoop:
             if self.waiting:
                 self.pulse.dispatch_at(now + TICK_S)
         elif batch is not None:
+            self.runner.run_ahead(not self._planner.behind)
             self.runner.submit(batch.jobs, batch.reserved, partial(self._verified, batch))
             self._lender.offer(self.runner.due_at, self.running())
             if self.runner.batches == 1:

@@ -56,6 +56,11 @@ class BatchPlanner:
         self._look_at, self._most_drafted = 0.0, 0
         self._prefilled_at, self._prefilled_last = 0.0, False  # with one slot
 
+    @property
+    def behind(self) -> bool:
+        """The last batch left prefill that somebody needs, which goes before finishing replies early."""
+        return any(self._prefill.queue.waiting[rank] for rank in PRESSING)
+
     def may_have_work(self, schedulers: list[CellScheduler]) -> bool:
         if self._lender.has_guests or any(self._prefill.queue.waiting.values()):
             return True

@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from math import inf
 from statistics import median
 
@@ -10,6 +11,7 @@ from draftcell.engine.latest_batches import LatestBatches
 from draftcell.engine.meter import BatchMeter
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.probe import probes
+from draftcell.engine.run_ahead import MOST_AHEAD, Ended, RunAhead
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.ports import Clock
 from draftcell.protocol.limits import PROMISED_WAIT_S
@@ -46,7 +48,10 @@ class BatchRunner:
         self._latest = LatestBatches(cost)
         self.probing_again = False  # a batch that was queued meanwhile would run with the trial text still cached
         self._unproven = 0  # batches, until those since it last hung are most of the recent ones
-        self._probed_at = self._late_at = self._slow_at = -inf
+        self._probed_at = self._late_at = self._slow_at = self._ended_at = -inf
+        self._started_s = 0.0  # how long the batch that was last given to the verifier should take
+        self.ahead = RunAhead(verifier, cost, self._start)
+        prefill.cache.forget = self.ahead.forget
         self._probe(None)
 
     @property
@@ -77,6 +82,7 @@ class BatchRunner:
     def probe_again(self, now: float, needed_elsewhere: Callable[[], bool]) -> None:
         """Measure an idle verifier again. Slow batches among these leave the fit alone, or slow would become usual."""
         if self.idle and now > self._probed_at + PROBE_AGAIN_S:
+            self.ahead.room = 0
             self._probes, self.probing_again = probes(self._verifier, self._prefill, now, needed_elsewhere), True
             self._probe(None)
 
@@ -109,45 +115,73 @@ class BatchRunner:
         """Whether its batches have lately taken far longer than it told other cells to expect."""
         return now <= self._slow_at + PROMISED_WAIT_S
 
+    def run_ahead(self, wanted: bool) -> None:
+        """Before each batch is submitted: whether extra ones may follow it. Their tokens need room in the cache."""
+        cache, ahead = self._prefill.cache, self.ahead
+        room = ahead.wanted_room if wanted and ahead.waits else 0
+        cache.limit = min(cache.limit, max(cache.whole - room, self._prefill.budget.least_limit))
+        ahead.room = min(cache.whole - max(cache.limit, cache.promised), room)
+        cache.ahead = MOST_AHEAD if ahead.room > 0 else 0
+
     def submit(self, jobs: list[Job], reserved: int, then: Callable[[Verified], object]) -> None:
         """`reserved` is the cache that was set aside for what the batch yields."""
-        drafted = sum([len(job.draft) for job in jobs])
-        prefilled = sum([job.prefill for job in jobs]) if self._prefill.needed else 0
-
-        def done(verified: Verified) -> None:
-            self.batches -= 1
-            self.due_at = verified.end + (self.last_s if self.batches else 0.0)
-            if self.measured and verified.typical:
-                hung = verified.end - verified.start > predicted_s + self._verifier.patience_s
-                self._unproven = RECENT_BATCHES // 2 + 1 if hung and not self.probing_again else self._unproven - 1
-                late_s = verified.end - verified.start - predicted_s
-                self._overran_s = late_s * (late_s > max(LATE_S, predicted_s))
-                self._recent.append((verified.end - verified.start) / predicted_s)
-                if verified.end - verified.start <= max(SLOW * predicted_s, predicted_s + LATE_S / RECENT_BATCHES):
-                    self._late_at = self._slow_at = -inf
-                elif self.slow:
-                    self._slow_at = verified.end
-            if self._warmed_up and verified.typical:
-                took_s = verified.end - verified.start
-                self._latest.ended(self._clock.time(), took_s, len(jobs), drafted, prefilled)
-            passing = self.probing_again and verified.end - verified.start > SLOW * predicted_s
-            if self._warmed_up and verified.typical and not passing:
-                self._cost.observe(len(jobs), drafted, verified.end - verified.start, prefilled)
-            self._warmed_up = True
-            if self._prefill.needed:
-                self._prefill.cache.verified(jobs, verified.verdicts, reserved)
-            if self.measured:
-                self.meter.verified(len(jobs), drafted, prefilled, verified.end - verified.start)
-            if self._on_batch is not None:
-                self._on_batch(jobs, verified)
-            then(verified)
-
+        now = self._clock.time()
         if len(jobs) == self._cost.max_batch and self.measured:
-            self._cost.delayed(self._clock.time() - max(self.due_at, self.rested_at, self.wanted_at))
-        predicted_s = self.last_s = self._cost.predict(len(jobs), drafted, prefilled)
-        self.due_at = max(self.due_at, self._clock.time()) + self.last_s
+            self._cost.delayed(now - max(self.due_at, self.rested_at, self.wanted_at))
+        if any(job.ran or job.ahead for job in jobs):  # so it follows the last without any idle spell
+            self.ahead.waited(0.0 if self.batches else now - self._ended_at)
+        self.last_s = self._cost.predict(len(jobs), *self._drafted_and_prefilled(jobs))
+        self.due_at = max(self.due_at, now) + self.last_s
         self.batches += 1
-        self._verifier.submit(jobs, done)
+        self.ahead.submit(jobs, partial(self._answered, jobs, reserved, then))
+
+    def _drafted_and_prefilled(self, jobs: list[Job]) -> tuple[int, int]:
+        return sum([len(job.draft) for job in jobs]), sum([job.prefill for job in jobs]) if self._prefill.needed else 0
+
+    def _start(self, jobs: list[Job], ended: Ended) -> None:
+        """Run a batch, which may be an extra one, or a planned one with extra jobs."""
+        sizes = self._drafted_and_prefilled(jobs)
+        predicted_s = self._started_s = self._cost.predict(len(jobs), *sizes)
+        self._verifier.submit(jobs, partial(self._ended, jobs, sizes, predicted_s, ended))
+
+    def _ended(
+        self, jobs: list[Job], sizes: tuple[int, int], predicted_s: float, ended: Ended, verified: Verified
+    ) -> None:
+        self._started_s = 0.0  # unless this starts another
+        if (answer := ended(verified)) is not None:
+            self.batches, self._ended_at = self.batches - 1, verified.end
+        queued = self.batches > (self._started_s > 0)
+        self.due_at = verified.end + self._started_s + (self.last_s if queued else 0.0)
+        self._measure(len(jobs), *sizes, predicted_s, verified)
+        if self._on_batch is not None:
+            self._on_batch(jobs, verified)
+        if answer is not None:
+            answer()
+
+    def _answered(self, jobs: list[Job], reserved: int, then: Callable[[Verified], object], verified: Verified) -> None:
+        if self._prefill.needed:
+            self._prefill.cache.verified(jobs, verified.verdicts, reserved)
+        then(verified)
+
+    def _measure(self, sequences: int, drafted: int, prefilled: int, predicted_s: float, verified: Verified) -> None:
+        took_s = verified.end - verified.start
+        if self.measured and verified.typical:
+            hung = took_s > predicted_s + self._verifier.patience_s
+            self._unproven = RECENT_BATCHES // 2 + 1 if hung and not self.probing_again else self._unproven - 1
+            late_s = took_s - predicted_s
+            self._overran_s = late_s * (late_s > max(LATE_S, predicted_s))
+            self._recent.append(took_s / predicted_s)
+            if took_s <= max(SLOW * predicted_s, predicted_s + LATE_S / RECENT_BATCHES):
+                self._late_at = self._slow_at = -inf
+            elif self.slow:
+                self._slow_at = verified.end
+        if self._warmed_up and verified.typical:
+            self._latest.ended(self._clock.time(), took_s, sequences, drafted, prefilled)
+            if not (self.probing_again and took_s > SLOW * predicted_s):
+                self._cost.observe(sequences, drafted, took_s, prefilled)
+        self._warmed_up = True
+        if self.measured:
+            self.meter.verified(sequences, drafted, prefilled, took_s)
 
     def _probe(self, last: Verified | None) -> None:
         if (batch := next(self._probes, None)) is None:

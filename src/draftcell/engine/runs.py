@@ -26,7 +26,7 @@ class Runs:
         ended, may_run_on = [], self._controller.may_run_on
         for step in steps:
             (seat, job), verdict = step
-            bare = now < seat.gather_until and len(verdict.tokens) == 1 and not (verdict.finish or verdict.spent_s)
+            bare = now < seat.gather_until and verdict.tokens and not (verdict.finish or verdict.spent_s)
             if bare and (job.ran or (not job.draft and may_run_on(seat.number))):
                 self.waiting.append(step)
             else:

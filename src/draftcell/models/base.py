@@ -41,6 +41,7 @@ class Job(Struct, gc=False):
     prefill: int = 0  # tokens of the own text to add to those
     check: bool = True  # only if the text is then whole; a job that is not checked yields no token
     ran: int = 0  # the last tokens before `position`, that earlier batches of this turn have yielded
+    ahead: int = 0  # further tokens that it has room for, if its session has run ahead. No verifier need read this.
 
     def usable_rows(self, vocabulary: int, deepest: int) -> dict[tuple[int, int], int]:
         """The draft as a map from a row and a token to the row that holds that token. Row 0 is the end of the text.

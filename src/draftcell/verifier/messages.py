@@ -19,6 +19,7 @@ class JobRow(Struct, array_like=True, gc=False):
     prefill: int
     check: bool
     shared: bool = False  # it is for a part that other workers may have too
+    ahead: int = 0
 
 
 class Slice(Struct, array_like=True, gc=False):
@@ -57,3 +58,4 @@ class WorkerTerms(Struct, frozen=True):
     measured: bool  # until then a worker keeps copies, and serves no phone
     batches: Batches = Batches()  # of the whole verifier
     squeezed: bool = False  # some worker's slices exceed its share, so the others should say when they are behind
+    ahead: int = 0  # see `Cache`

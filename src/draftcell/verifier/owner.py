@@ -5,13 +5,18 @@ from functools import partial
 from itertools import count
 from math import inf
 
+from msgspec.structs import replace
+
 from draftcell.control.estimates.cost import VerifierCost
 from draftcell.engine.prefill.state import Prefill, slots
+from draftcell.engine.probe import PROBE
+from draftcell.engine.run_ahead import MOST_AHEAD
 from draftcell.engine.runner import BatchRunner, OnBatch
-from draftcell.models.base import Verified, Verifier
+from draftcell.models.base import Job, Verified, Verifier
 from draftcell.ports import Clock, Timer
+from draftcell.protocol.lending import Rank
 from draftcell.verifier.messages import Slice, WorkerDemand, WorkerTerms
-from draftcell.verifier.packing import TAG, Packed, Packer, Tenant
+from draftcell.verifier.packing import TAG, Packed, Packer, Tenant, untagged
 from draftcell.verifier.shares import (
     MOST_EXCESS,
     ROUND_S,
@@ -29,20 +34,25 @@ EARLY_STEP_S = 0.002
 SHORT_BATCHES = 0.01  # that may start late or not be full. Fewer would save less than the staler drafts cost.
 
 
+def _untag(on_batch: OnBatch, jobs: list[Job], verified: Verified) -> None:
+    """Report a batch of the workers' jobs, under their own names for them."""
+    if not jobs[0].session.startswith(PROBE):
+        on_batch([replace(job, session=untagged(job.session)) for job in jobs], verified)
+
+
 class VerifierOwner:
     """Owns the verifier's time, its measured cost, and the room that each worker has in its cache."""
 
     def __init__(self, verifier: Verifier, clock: Clock, workers: int, on_batch: OnBatch | None = None) -> None:
         self._verifier = verifier
         self._clock = clock
-        self._on_batch = on_batch
-        self._packer = Packer(verifier)
         self._tenants: dict[int, Tenant] = {}
         self._lives = count()
         self._demands = [WorkerDemand()] * workers
         self._rooms = [0] * workers  # the most that each may be filling
         self._excess = [1.0] * workers  # see `rest_s`
         self._running = self._cached = 0
+        self._kept = 0  # of the cache, for tokens that run ahead
         self._invited: dict[Tenant, tuple[float, int]] = {}  # when each one's next slice is due, and its likely rows
         self._awaited: set[Tenant] = set()  # answered and due, so likely to send their next slices at once
         self._early_s, self._ended_at = ROUND_S, 0.0  # slices are asked for this much sooner than they are due
@@ -50,7 +60,8 @@ class VerifierOwner:
         self._linger: Timer | None = None
         self._cost = VerifierCost(slots(verifier))
         self._probes = Prefill(verifier, self._cost)
-        self.runner = BatchRunner(verifier, self._probes, self._cost, clock, None)
+        self.runner = BatchRunner(verifier, self._probes, self._cost, clock, on_batch and partial(_untag, on_batch))
+        self._packer = Packer(verifier, self.runner.ahead.forget)
 
     def join(self, worker: int, answer: Callable[[Verified], object], invite: Callable[[float], object]) -> None:
         self._tenants[worker] = Tenant(TAG + b"%d" % next(self._lives), answer, invite)
@@ -76,8 +87,9 @@ class VerifierOwner:
         self._feed()  # in case slices have waited for a probe
         if demand.probe:
             cache, keys = self._probes.cache, {key for each in self._tenants.values() for key, _ in each.known.values()}
-            cache.limit = max(cache.whole - max(self._cached, cache.room_for_keys(len(keys))), 0)
+            cache.limit = max(cache.whole - self._kept - max(self._cached, cache.room_for_keys(len(keys))), 0)
             self.runner.probe_again(self._clock.time(), lambda: self._packer.rows > 0)
+        self._kept = max(self._kept, self.runner.ahead.wanted_room if self.runner.measured else 0)
         shares = time_shares(self._demands)
         batches = round_batches(shares, cost.predict(cost.max_batch, 0))
         share = min(shares[worker], 1 / batches)
@@ -96,11 +108,12 @@ class VerifierOwner:
             measured=self.runner.measured,
             batches=self.runner.latest_batches(self._clock.time()),
             squeezed=max(self._excess) > MOST_EXCESS,
+            ahead=MOST_AHEAD if self._kept else 0,
         )
 
     def _room(self, worker: int) -> int:
         """Room goes to one worker only once another has said that it has given it up. Each keeps a token at least."""
-        tokens = max(self._verifier.cache_tokens - len(self._rooms), 0)
+        tokens = max(self._verifier.cache_tokens - self._kept - len(self._rooms), 0)
         free = tokens - sum(self._rooms) + self._rooms[worker]
         room = max(min(cache_shares(self._demands, tokens)[worker], free), 1)
         self._rooms[worker] = max(room, self._demands[worker].room)
@@ -125,8 +138,16 @@ class VerifierOwner:
                 break
             self._running += 1
             self._drafted = sum([len(job.draft) for job in batch.jobs.values()])
+            runner.ahead.room = self._room_ahead()
             runner.submit(list(batch.jobs.values()), 0, partial(self._verified, batch))
         self._answer(typical=True)  # a slice may have had only prefixes that were cached already
+
+    def _room_ahead(self) -> int:
+        """Nothing runs ahead while any worker has a turn or prefill that should go first."""
+        behind = any(each.behind or each.prefill >= 1 or each.rank == Rank.URGENT for each in self._demands)
+        if behind or self._packer.rows:
+            return 0
+        return min(self._verifier.cache_tokens - sum(self._rooms), self._kept, self.runner.ahead.wanted_room)
 
     def _verified(self, batch: Packed, verified: Verified) -> None:
         self._running, self._cached, verdicts = self._running - 1, verified.cached, iter(verified.verdicts)
@@ -145,10 +166,6 @@ class VerifierOwner:
             linger_s = min(LINGER_PART * self._cost.fixed_s, LONGEST_LINGER_S)
             self._linger = self._clock.call_at(self._clock.time() + linger_s, self._stop_lingering)
         self._feed()
-        if self._on_batch is not None:
-            for name, job in batch.jobs.items():
-                job.session = name
-            self._on_batch(list(batch.jobs.values()), verified)
 
     def _stop_lingering(self) -> None:
         while self._awaited:

@@ -65,8 +65,9 @@ class Packed:
 class Packer:
     """Owns the slices that wait, and who counts on each key in the verifier's cache."""
 
-    def __init__(self, verifier: Verifier) -> None:
+    def __init__(self, verifier: Verifier, forget: Callable[[bytes], None]) -> None:
         self.rows = 0  # that wait
+        self._drop = forget
         self._verifier = verifier
         self._queue: deque[PendingSlice] = deque()
         self._parts: dict[bytes, SharedPart] = {}
@@ -101,7 +102,7 @@ class Packer:
                 if part.holders:
                     continue
                 del self._parts[key]
-            self._verifier.forget(key)
+            self._drop(key)
         pending.forgotten = []
         return True
 
@@ -121,7 +122,8 @@ class Packer:
                 if len(jobs) == slots or (jobs and tokens > batch.tokens) or row.session in jobs:
                     break
                 reply, parents = array(TOKEN_TYPE, row.tokens), CHAIN if row.parents is None else row.parents
-                jobs[row.session] = Job(key, request, reply, len(reply), row.draft, parents, cached, prefill, row.check)
+                of_cache = cached, prefill, row.check, 0, row.ahead
+                jobs[row.session] = Job(key, request, reply, len(reply), row.draft, parents, *of_cache)
                 batch.tokens -= tokens
                 places.append(place)
                 if part is not None:

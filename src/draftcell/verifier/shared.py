@@ -111,9 +111,8 @@ class SharedVerifier:
             reply = bytes(job.tokens)[: job.position * TOKEN_BYTES]
             parents = None if job.parents is CHAIN else list(job.parents)
             shared = not job.check and self.prefill.cache.is_shared(job.session)
-            rows.append(
-                JobRow(job.session, request, reply, job.draft, parents, job.cached, job.prefill, job.check, shared)
-            )
+            of_cache = job.cached, job.prefill, job.check, shared, job.ahead
+            rows.append(JobRow(job.session, request, reply, job.draft, parents, *of_cache))
         self._waiting.append((self._clock.time() - max(self.invited_at - self._ended_at, 0.0), done))
         self._send(rows)
 
@@ -156,7 +155,7 @@ class SharedVerifier:
         """The room for sessions that it has admitted is never given up."""
         self.asked_at, self.max_batch, cache = None, terms.slots, self.prefill.cache
         self.cost.adopt(terms)
-        self.prefill.pace.squeezed = terms.squeezed
+        self.prefill.pace.squeezed, cache.ahead = terms.squeezed, terms.ahead
         if self.cache_tokens:
             cache.limit = max(terms.room, min(cache.limit, self.prefill.budget.least_limit))
             cache.trim(self._clock.time())
@@ -184,6 +183,9 @@ class SliceRunner(BatchRunner):
     @property
     def unproven(self) -> bool:
         return False  # the owner's trial batches are no slices, and would never clear it
+
+    def run_ahead(self, wanted: bool) -> None:
+        """The owner does that, for all its workers."""
 
     def latest_batches(self, now: float) -> Batches:
         return self._shared.cost.terms.batches

@@ -25,7 +25,7 @@ from draftcell.pool.forecast import LEG_S, LONGEST_RUN_S
 from draftcell.ports import Clock
 from draftcell.protocol.engines import EngineProfile
 from draftcell.protocol.lending import Borrow, Lent, Prefilled, Rank, Stock, Warm
-from draftcell.protocol.limits import MAX_SEATS
+from draftcell.protocol.limits import MAX_DRAFT_TOKENS, MAX_SEATS
 from draftcell.protocol.peer import PeerMessage
 from draftcell.protocol.phone import Finish
 from draftcell.sessions.running_hash import EMPTY
@@ -211,6 +211,8 @@ class Lender:
                 fits = may_grow and space.slots > 0 and space.tokens > 0 and guest.text in cache.texts
                 if fits and guest.verdict and guest.may_run_on and cache.run_on(guest.job, guest.verdict.tokens, space):
                     group.in_batch.append(guest)
+                    if guest.job.ahead:  # one verdict must hold the whole leg
+                        guest.job.ahead = min(guest.job.ahead, MAX_DRAFT_TOKENS + guest.start - guest.job.position)
             if group.in_batch:
                 taken.append(group)
             else:
@@ -228,7 +230,7 @@ class Lender:
     def settle(self, guests: list[Guests], verdicts: Iterator[Verdict]) -> None:
         """Take a batch's verdicts, and keep the loans that may run on. The answers wait for `send_answers`."""
         now = self._clock.time()
-        next_ends_at = now + self._cost.usual_s
+        next_ends_at = now + self._cost.usual_s * (2 if self._prefill.cache.ahead else 1)
         for group in guests:
             group.take_verdicts(verdicts)
             self.sequences += len(group.in_batch)
@@ -279,7 +281,7 @@ class Lender:
         lent.next_leg = self._legs
         lent.going_on = [place for place, guest in enumerate(last.loans) if guest in going_on]
         for guest in going_on:
-            guest.start = guest.job.position + 1
+            guest.start = guest.end
         leg = Guests(last.server, last.cell, last.serial, [*going_on], last.until, leg=self._legs, in_batch=going_on)
         leg.run_until, leg.save_at = last.run_until, last.save_at
         leg.answer_by = leg.next_save_at(max(now, last.answer_by))

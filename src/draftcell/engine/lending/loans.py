@@ -35,7 +35,12 @@ class Guest:
         verdict = self.verdict
         if verdict is None or self.job.draft or verdict.finish or verdict.spent_s:
             return False
-        return len(verdict.tokens) == 1
+        return bool(verdict.tokens)
+
+    @property
+    def end(self) -> int:
+        """The length of its reply after its latest batch."""
+        return self.job.position + (len(self.verdict.tokens) if self.verdict else 0)
 
     def gained(self) -> tuple[Verdict, int]:
         """All its tokens from `start`, and the running hash of the text that they follow."""
@@ -67,7 +72,7 @@ class Guests:
     @property
     def leg_is_full(self) -> bool:
         """One more batch would give some sequence more tokens than a primary accepts in one verdict."""
-        return any(guest.job.position - guest.start >= MAX_DRAFT_TOKENS for guest in self.in_batch)
+        return any(guest.end - guest.start > MAX_DRAFT_TOKENS for guest in self.in_batch)
 
     def next_save_at(self, now: float) -> float:
         """The end of a leg that begins now. All of a cell's legs then end together, and share one write."""

@@ -1,7 +1,7 @@
 """The server's account of its own verifier's KV cache. The verifier holds just what this says, and no more."""
 
 from array import array
-from collections.abc import Container
+from collections.abc import Callable, Container
 from dataclasses import dataclass, field
 from math import inf
 
@@ -47,6 +47,8 @@ class Cache:
         self.held = 0
         self.token_s = 0.0  # what it costs to prefill a dropped token again
         self.retention_s = inf  # which no text may outlast
+        self.ahead = 0  # tokens that a turn which runs on may bring beside its own; see `RunAhead`
+        self.forget: Callable[[bytes], None] = verifier.forget  # unless its runner has to keep the order
         self.texts: dict[CachedText, None] = {}
         self._verifier = verifier
         self._entries: dict[bytes, Entry] = {}
@@ -172,22 +174,22 @@ class Cache:
         return True
 
     def run_on(self, job: Job, yielded: list[int], space: Space) -> bool:
-        """Put a bare check in the batch again, after the token that it yielded. False if its text has since changed."""
+        """Put a bare check in the batch again, after the tokens that it yielded. False if its text has changed."""
         if job.session in space.keys:
             return False
         reply: array[int] = job.tokens if job.ran else job.tokens[: job.position]  # type: ignore[assignment]
         if self.whole:
-            entry, length = self._entries.get(job.session), job.cached + job.prefill + 1
+            entry, length = self._entries.get(job.session), job.cached + job.prefill + len(yielded)
             if entry is None or entry.yielded is not yielded or entry.held != length or entry.job:
                 return False
-            if self.held + self._reserved >= self.limit:
+            if (free := self.limit - self.held - self._reserved) <= 0:
                 return False
-            job.cached, job.prefill = length, 0
+            job.cached, job.prefill, job.ahead = length, 0, self.ahead if free > self.ahead else 0
             entry.job, entry.reply = job, reply
-            self._reserved += 1
-            space.reserved += 1
-        reply.append(yielded[0])
-        job.tokens, job.position, job.ran = reply, job.position + 1, job.ran + 1
+            self._reserved += 1 + job.ahead
+            space.reserved += 1 + job.ahead
+        reply.fromlist(yielded)
+        job.tokens, job.position, job.ran = reply, job.position + len(yielded), job.ran + len(yielded)
         space.keys.add(job.session)
         space.slots, space.tokens = space.slots - 1, space.tokens - 1
         return True
@@ -252,7 +254,7 @@ class Cache:
             entry.parent.children -= 1
 
     def _drop(self, entry: Entry) -> None:
-        self._verifier.forget(entry.key)
+        self.forget(entry.key)
         self._holding.discard(entry)
         self.held -= entry.held * bool(self.whole)
         entry.held, entry.job = 0, None
