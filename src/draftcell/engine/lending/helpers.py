@@ -18,7 +18,7 @@ from draftcell.engine.lending.strained import Alternative, Use, use_of
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import NO_LIMIT
-from draftcell.pool.forecast import ROUND_S, loan_s, runs_on, turn_s
+from draftcell.pool.forecast import ROUND_S, loan_s, runs_on, slots, turn_s
 from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.lending import Excerpt, Rank, Speed, Stock, Strain, Warm
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
@@ -129,8 +129,11 @@ class Helper:
 
     @property
     def turn_s(self) -> float:
-        speed, guests = self.stock.speed, self.sessions
-        return turn_s(speed, self.stock.sessions + guests) + loan_s(speed, self.round_trip_s, guests, self.round_s)
+        """A run's tokens do not travel one by one. So a helper that is half empty need only gain half a batch."""
+        speed, sessions = self.stock.speed, self.stock.sessions + self.sessions
+        if self.may_run and 2 * sessions < slots(speed):
+            return turn_s(speed, sessions) + speed.batch_s / 2
+        return turn_s(speed, sessions) + loan_s(speed, self.round_trip_s, self.sessions, self.round_s)
 
     @property
     def may_run(self) -> bool:
