@@ -188,6 +188,10 @@ class Controller:
         """Whether a turn that had no draft may go on in the next batch, without being picked again."""
         return False
 
+    def may_run_ahead(self, seat: int) -> bool:
+        """Whether it may have the slots that nobody plans for. A draft for its next turn would waste them."""
+        return False
+
     def waits_s(self, now: float) -> Floats:
         """By seat, the time since its last turn. It is negative for a seat that is in a batch or wants no turn."""
         return np.where(self.waiting, now - self.served_at, -1.0)

@@ -222,6 +222,9 @@ class CellScheduler:
         running_on, ended = self._runs.resume(room, space)
         self._commit(space.now, ended, None)
         turns, placement = self.take(space.now, room), self.placement
+        if ahead := placement.prefill.cache.ahead:  # for phones that were told to draft nothing
+            for seat, job in turns:
+                job.ahead = ahead if seat.gather_until and self.controller.may_run_ahead(seat.number) else 0
         if not placement.prefill.needed:
             space.slots -= len(turns)
             space.tokens -= len(turns) + sum([len(job.draft) for _, job in turns])

@@ -104,6 +104,9 @@ class Flow(Controller):
             pays = market.slot_price < PROBE_ABOVE_PRICE and self.guesses.corpus() is None
         return pays and not self._held[seat] and seat not in self.guesses.checking
 
+    def may_run_ahead(self, seat: int) -> bool:
+        return not self._held[seat] and self.guesses.corpus() is None
+
     def pace_s(self) -> tuple[float, float]:
         return self.market.pace_s, LONGEST_WAIT_S
 

@@ -165,6 +165,7 @@ class Lender:
                 text.live_until = now + LIVE_S
             position = excerpt.start + len(excerpt.tokens) // TOKEN_BYTES
             job = Job(excerpt.session, text.request, text.tokens, position, loan.draft, loan.parents)
+            job.ahead = self._prefill.cache.ahead if borrow.run_s else 0
             loans.append(Guest(text, job, position))
         if borrow.offered_at is None:
             due_at = now + min(LONGEST_WAIT_S - borrow.waited_s, RESERVE_S)  # or this server's loss would break the 2 s

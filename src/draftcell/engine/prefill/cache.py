@@ -167,6 +167,9 @@ class Cache:
         job.request, job.cached, job.prefill = text.request, length - lacking, lacking
         if length != entry.held:
             self.held, entry.held = self.held + length - entry.held, length
+        if job.ahead and (job.draft or lacking or self.held + self._reserved + yields + job.ahead > self.limit):
+            job.ahead = 0
+        yields += job.ahead
         self._reserved += yields
         entry.job, entry.awaited, text.checked_at = job, False, space.now
         space.keys.add(entry.key)
