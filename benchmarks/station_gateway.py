@@ -4,16 +4,22 @@
 
 The stand-in gives each stream just over five tokens a second, which is reading speed, in batches of 100. With
 `1000 180` it gives them all a token at once, so the gateway's work comes in bursts. A cell has 1,000 seats and keeps
-ten for the staff, and the probes need a few.
+ten for the staff, and the probes need a few. With 996 streams, the last streams and the probes are of the staff, and
+the probes fill the last four seats.
 
 Probes take turns: a new rider through the gateway, whose token must be checked first, and a new phone that dials the
-cell itself. Each waits for the cell, so what the gateway adds is the difference between their percentiles. The streams
-are read by another process, so that reading them delays no probe, and every text is checked.
+cell itself. Each waits for the cell, so what the gateway adds is the difference between their percentiles. They keep to
+a timetable, so a pause counts for all who come during it. The streams are read by another process, so that reading them
+delays no probe, and every text is checked.
+
+The gateway has the last core to itself, and the cell and the callers share the others. It prints how late the probes'
+own process ran, and how long the gateway waited for its core, since a crowded machine would be measured otherwise.
 """
 
 import asyncio
 import json
 import multiprocessing
+import os
 import random
 import re
 import secrets
@@ -41,7 +47,9 @@ from draftcell.net.process import prepare
 from draftcell.settings import CellSettings, Fleet, ModelSettings, ServerSettings, cell_urls, save_fleet
 
 JOIN_S = 15
-AT_ONCE = 4  # probes
+GAP_S = 0.05  # between probes, so ten new riders a second come each way
+STAFF_GAP_S = 0.1  # they have only four seats, and each is kept for 0.2 s after its reply
+MOST_RIDERS = 980  # streams, beside which probes need no seat of the staff's
 STREAM_TOKENS = 1500
 READ_EVERY_S = 0.02
 DELTA = b"event: response.output_text.delta"
@@ -51,9 +59,10 @@ def session():
     return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout())
 
 
-def post(http, url, issuer, name, tokens, **fields):
+def post(http, url, issuer, name, staff, tokens, **fields):
     body = {"model": "any", "input": "Next train?", "max_output_tokens": tokens, "stream": True, **fields}
-    return http.post(f"{url}/responses", json=body, headers=issuer.headers("phone", name))
+    headers = {"Authorization": f"Bearer {issuer.issue('phone', name, staff=staff)}"}
+    return http.post(f"{url}/responses", json=body, headers=headers)
 
 
 def is_true(seed, body):
@@ -69,9 +78,10 @@ async def read_streams(fleet, url, streams, parent):
 
     async def read(number):
         await asyncio.sleep(JOIN_S * number / streams)
+        staff = number >= MOST_RIDERS
         while True:
             seed = next(seeds)
-            async with post(http, url, issuer, f"rider {number}", STREAM_TOKENS, seed=seed) as response:
+            async with post(http, url, issuer, f"rider {number}", staff, STREAM_TOKENS, seed=seed) as response:
                 chunks = bodies[number, seed] = []
                 async for chunk in response.content.iter_any():
                     chunks.append(chunk)
@@ -102,52 +112,65 @@ async def read_streams(fleet, url, streams, parent):
     print(f"{ran}: median {np.median(rates):.1f} deltas/s, least {rates.min():.1f}; {wrong} wrong texts")
 
 
-async def probe(fleet, url, probes):
+async def probe(fleet, url, probes, staff):
     issuer, waits_s = Credentials(fleet.secret_file), {"gateway": [], "direct": []}
+    late_s = []
 
     async def through_the_gateway(name):
-        async with session() as http, post(http, url, issuer, name, 3) as response:
+        async with session() as http, post(http, url, issuer, name, staff, 3) as response:
             async for line in response.content:
                 if line.startswith(DELTA):
                     return time.monotonic()
         return np.inf
 
     async def directly(name):
-        async with Client(cell_urls(fleet, 0), issuer.issue("phone", name), remember=False) as client:
+        async with Client(cell_urls(fleet, 0), issuer.issue("phone", name, staff=staff), remember=False) as client:
             with suppress(RefusedError):
                 request = Request("Next train?", secrets.randbits(63), 3)
                 await anext(aiter(client.ask(request, new=True, seat_within_s=SEAT_WITHIN_S)))
                 return time.monotonic()
         return np.inf
 
-    async def take_turns():
-        for _ in range(probes // AT_ONCE):
-            for way, ask in ("gateway", through_the_gateway), ("direct", directly):
-                await asyncio.sleep(random.uniform(0, 0.2))
-                began = time.monotonic()
-                waits_s[way].append(await ask(secrets.token_hex(8)) - began)
+    async def one(way, ask, due_at):
+        late_s.append(time.monotonic() - due_at)
+        waits_s[way].append(await ask(secrets.token_hex(8)) - due_at)
 
-    await asyncio.gather(*(take_turns() for _ in range(AT_ONCE)))
+    gap_s, began = STAFF_GAP_S if staff else GAP_S, time.monotonic()
+    async with asyncio.TaskGroup() as group:
+        for number, (way, ask) in enumerate([("gateway", through_the_gateway), ("direct", directly)] * probes):
+            due_at = began + gap_s * (number + random.random())
+            await asyncio.sleep(due_at - time.monotonic())
+            group.create_task(one(way, ask, due_at))
+    print(f"probes began {1000 * np.percentile(late_s, 99):.0f} ms late at p99, and {1000 * max(late_s):.0f} at worst")
     return waits_s
 
 
 def report(waits_s):
-    found = {way: 1000 * np.percentile(waits, [50, 90, 99], method="higher") for way, waits in waits_s.items()}
+    found = {way: 1000 * np.percentile(waits, [50, 90, 99, 100], method="higher") for way, waits in waits_s.items()}
     found["added"] = found["gateway"] - found["direct"]
-    for way, (p50, p90, p99) in found.items():
+    for way, (p50, p90, p99, worst) in found.items():
         refused = f"; {np.isinf(waits_s[way]).sum()} of {len(waits_s[way])} refused" if way in waits_s else ""
-        print(f"first token, {way}: p50 {p50:.0f} ms, p90 {p90:.0f}, p99 {p99:.0f}{refused}")
+        print(f"first token, {way}: p50 {p50:.0f} ms, p90 {p90:.0f}, p99 {p99:.0f}, worst {worst:.0f}{refused}")
 
 
-def measure(fleet, url, gateway, streams, probes):
+def waited_s(process):
+    """For which its main thread was ready to run, and had no core."""
+    return int(Path(f"/proc/{process.pid}/schedstat").read_text().split()[1]) / 1e9
+
+
+def measure(fleet, url, gateway, primary, streams, probes):
     ours, theirs = multiprocessing.Pipe()
     reader = multiprocessing.Process(target=lambda: uvloop.run(read_streams(fleet, url, streams, theirs)), daemon=True)
     reader.start()
     time.sleep(JOIN_S + 7)
     ours.send("begin")
     gateway.cpu_percent()
-    waits_s = uvloop.run(probe(fleet, url, probes))
+    primary.cpu_percent()
+    began, waited_before_s = time.monotonic(), waited_s(gateway)
+    waits_s = uvloop.run(probe(fleet, url, probes, staff=streams > MOST_RIDERS))
+    waited = (waited_s(gateway) - waited_before_s) / (time.monotonic() - began)
     print(f"the gateway took {gateway.cpu_percent():.0f}% of a core, and {gateway.memory_info().rss >> 20} MiB")
+    print(f"it waited for that core {waited:.1%} of the time; the primary took {primary.cpu_percent():.0f}% of another")
     ours.send("end")
     reader.join()
     report(waits_s)
@@ -155,6 +178,8 @@ def measure(fleet, url, gateway, streams, probes):
 
 def main(streams=980, probes=400, first_port=12_400, batch=100, batch_ms=19):
     prepare()  # for more open files
+    *shared_cores, own_core = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, shared_cores)
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
 
         def start(*arguments, **options):
@@ -168,13 +193,13 @@ def main(streams=980, probes=400, first_port=12_400, batch=100, batch_ms=19):
         model, cells = ModelSettings(max_batch=batch, fixed_ms=batch_ms), (CellSettings(id=0, home="a"),)
         fleet = Fleet(servers=tuple(servers), cells=cells, model=model, secret_file=str(secret), lend=False)
         save_fleet(file := Path(folder, "fleet.toml"), fleet)
-        for name in "abc":
-            start("serve", "--name", name, "--data", Path(folder, name))
+        primary, *_ = [start("serve", "--name", name, "--data", Path(folder, name)) for name in "abc"]
         options = "--riders", "--port", str(first_port + 9), "--drafter", "none"
         gateway = start("gateway", *options, stdout=subprocess.PIPE, text=True)
+        os.sched_setaffinity(gateway.pid, [own_core])
         url = re.search(r"http://\S+/v1", gateway.stdout.readline())[0]
         time.sleep(5)
-        measure(fleet, url, psutil.Process(gateway.pid), streams, probes)
+        measure(fleet, url, psutil.Process(gateway.pid), psutil.Process(primary.pid), streams, probes)
 
 
 if __name__ == "__main__":

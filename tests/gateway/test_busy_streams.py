@@ -1,14 +1,20 @@
 """What keeps a gateway's turns short, and its memory small, while it has many streams."""
 
 import asyncio
+import gc
+import threading
 from contextlib import asynccontextmanager, closing
 from functools import partial
 
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
-from client.stub_cell import in_loop
+from client.stub_cell import Peer, in_loop
+from gateway.test_forgetting import ASK
+from gateway.test_gateway import serving
 
-from draftcell.gateway import events, turnstile
+from draftcell.gateway import events, readers, turnstile
+from draftcell.models.replies import Delta
+from draftcell.protocol import phone as wire
 
 
 @asynccontextmanager
@@ -73,3 +79,57 @@ async def test_a_turn_wakes_a_few_streams_in_order_and_any_that_are_overdue(monk
     monkeypatch.setattr(turnstile, "LONGEST_WAIT_S", -1)
     await asyncio.sleep(0)
     assert woken == list(range(100))
+
+
+@in_loop
+async def test_a_stream_under_way_keeps_no_piece_for_each_of_its_tokens():
+    def pieces():
+        return sum(type(each) is Delta for each in gc.get_objects())
+
+    async with serving(reply=[7] * 200) as (cell, sdk):
+        cell.stall_at, cell.run, before, deltas = 100, 1, pieces(), 0
+        async with await sdk.responses.create(**ASK, stream=True) as stream:
+            async for event in stream:
+                deltas += event.type == "response.output_text.delta"
+                if deltas == 50:
+                    break
+            assert deltas == 50
+            assert pieces() - before < 10
+
+
+@in_loop
+async def test_a_phone_asks_for_its_key_ahead_of_its_first_request_and_does_not_wait_for_it(monkeypatch):
+    held, received = [], Peer.received
+
+    def answer_only_at_an_ask(peer, data):
+        held.append(data)
+        if not isinstance(wire.from_phone.decode(data), wire.Enquire):
+            while held:
+                received(peer, held.pop(0))
+
+    monkeypatch.setattr(Peer, "received", answer_only_at_an_ask)
+    async with serving(patience_s=2.0) as (cell, sdk):
+        await sdk.responses.create(**ASK)
+        first, *later = [each for each in cell.heard if isinstance(each, wire.Enquire | wire.Ask)]
+        assert isinstance(first, wire.Enquire)
+        assert len(later) == 1
+
+
+@in_loop
+async def test_a_quick_body_is_read_within_one_turn_of_the_loop(monkeypatch):
+    monkeypatch.setattr(readers, "USUALLY_WITHIN_S", 60)
+    turns = []
+    asyncio.get_running_loop().call_soon(turns.append, "another")
+    assert await readers.BodyReader("test").run(lambda: "read") == "read"
+    assert turns == []
+
+
+@in_loop
+async def test_the_loop_stands_still_neither_for_a_slow_body_nor_for_those_behind_it(monkeypatch):
+    reader, loop_turned = readers.BodyReader("test"), threading.Event()
+    slow = asyncio.create_task(reader.run(lambda: loop_turned.wait(20)))
+    await asyncio.sleep(0)
+    monkeypatch.setattr(readers, "USUALLY_WITHIN_S", 60)
+    asyncio.get_running_loop().call_soon(loop_turned.set)
+    await reader.run(lambda: None)
+    assert await slow

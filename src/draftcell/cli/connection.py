@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import secrets
+import sys
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import cache, cached_property, partial
 from pathlib import Path
 from typing import Annotated
 
@@ -31,12 +32,14 @@ from draftcell.models.standin.drafter import HashDrafter
 from draftcell.models.text import Text, template_sum
 from draftcell.net.clock import RealClock
 from draftcell.net.credentials import Credentials
+from draftcell.ports import Clock
 from draftcell.protocol.wording import Wording
 from draftcell.settings import Fleet, ModelSettings, OwnSettings, cell_urls, load_fleet
 
 LOCAL_SERVERS = ["ws://127.0.0.1:7400", "ws://127.0.0.1:7403", "ws://127.0.0.1:7406"]
 STAND_IN_TOKENS_S = 60.0
 STAND_IN_AGREEMENT = 0.8
+RIDERS_SLOT_S = 0.002
 
 
 @Parameter(name="*")
@@ -248,7 +251,16 @@ class Phones:
 
     def riders_client(self, credential: str | TokenSource) -> Client:
         """For a rider who calls a station's gateway. It drafts nothing, since that would use the station's cores."""
-        return self._client(credential, None, remember=False, wired=True)
+        return self._client(credential, None, remember=False, wired=True, clock=self._riders_clock)
+
+    @cached_property
+    def _riders_clock(self) -> Clock | None:
+        """Each of a thousand phones sets four timers a second, and the event loop's own are dear."""
+        if sys.platform != "linux":
+            return None
+        from draftcell.net.wheel import Wheel
+
+        return Wheel(RIDERS_SLOT_S)
 
     def _client(
         self,
@@ -256,6 +268,7 @@ class Phones:
         drafter: Drafter | RankedDrafter | None,
         remember: bool,
         wired: bool = False,
+        clock: Clock | None = None,
     ) -> Client:
         try:
             return Client(
@@ -269,6 +282,7 @@ class Phones:
                 locate=self._locate,
                 remember=remember,
                 wired=wired,
+                clock=clock,
             )
         except ValueError as error:
             raise UserError(str(error)) from None

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import signal
 from functools import partial
 from pathlib import Path
@@ -27,6 +28,9 @@ from draftcell.settings import Origin, TlsSettings
 
 PHONES = 256
 PHONES_WITH_REAL_DRAFTER = 2
+# However few objects are new, a collection walks every stream's latest ones too, and stops the gateway for 50 ms.
+# Next to none of them is garbage. This many come with about 2,000 new riders. See journal/station-gateway.md.
+COLLECT_AFTER_OBJECTS = 1_000_000
 
 
 def _whole(kind: object, value: str) -> list[str]:
@@ -145,6 +149,7 @@ def gateway(
         async with app.listening(host, port, tls) as bound:
             if riders:
                 tune_interpreter()
+                gc.set_threshold(COLLECT_AFTER_OBJECTS)
             url = f"http{'s' if tls else ''}://{host}:{bound}/v1"
             print(f"Serving {source.model} at {url}, {count} at a time", flush=True)
             waits = asyncio.create_task(stop.wait()), asyncio.create_task(_drain_when(drain, app, drain_s))

@@ -163,8 +163,8 @@ class Reply(Listener):
 
     async def updates(self, *, drafts: bool = True) -> AsyncIterator[Update]:
         """Every change to the final text or the draft. Changes that the reader was too slow for come as one."""
-        session, self._drafts_wanted = self._session, drafts
-        session.draft.least_ahead = SHOWN_DRAFT_TOKENS if drafts else 0
+        session = self._session
+        self._want_drafts(drafts)
         draft: list[int] = []
         while True:
             if self._read < len(session.shown) or (drafts and not session.withheld and draft != session.draft.tokens):
@@ -185,11 +185,18 @@ class Reply(Listener):
         """
         if (model := model or self._text) is None:
             raise RuntimeError("text needs the model's tokenizer: pass text=load_text(MODEL) to the client")
-        settled = self._settled = self._settled or ReplyText(model, self._session.request.stop)
-        async for update in self.updates(drafts=False):
-            for tokens in [[token] for token in update.final] if by_token else [update.final]:
-                if piece := settled.feed(tokens):
-                    yield piece
+        session = self._session
+        settled = self._settled = self._settled or ReplyText(model, session.request.stop)
+        self._want_drafts(False)
+        while self._read < len(session.shown) or not session.over:
+            if self._read >= len(session.shown):
+                await self._wait()
+                continue
+            start = self._read
+            self._read = start + 1 if by_token else len(session.shown)
+            if piece := settled.feed(session.shown[start : self._read]):
+                yield piece
+        await self._raise_if_failed()
         if piece := settled.flush():
             yield piece
 
@@ -215,6 +222,10 @@ class Reply(Listener):
             else:
                 await self._wait()
         await self._raise_if_failed()
+
+    def _want_drafts(self, wanted: bool) -> None:
+        self._drafts_wanted = wanted
+        self._session.draft.least_ahead = SHOWN_DRAFT_TOKENS if wanted else 0
 
     async def _raise_if_failed(self) -> None:
         if isinstance(self._error, OtherModelError) and (learn := self._learn) is not None:
@@ -271,9 +282,9 @@ class Reply(Listener):
         self._patience.cancel()
         self._news.set()
 
-    async def _wait(self) -> None:
+    def _wait(self) -> Awaitable[object]:
         self._news.clear()
-        await self._news.wait()
+        return self._news.wait()
 
     def _give_up(self) -> None:
         links = self._phone.links
@@ -297,6 +308,7 @@ class Client:
     `locate` gives a cell's present servers and number, or its successor's. It is called when no known server answers.
     `remember` is the folder in which a later run of the app finds where its replies are: True for the usual one.
     A `wired` client saves the CPU that others spend to notice within a second that their radio has dropped out.
+    A process with many clients can give them one `clock`, whose timers cost less than the event loop's.
     """
 
     def __init__(
@@ -313,6 +325,7 @@ class Client:
         locate: Locate | None = None,
         remember: Path | bool = True,
         wired: bool = False,
+        clock: Clock | None = None,
     ) -> None:
         if text is not None and drafter is not None and drafter.tokenizer != text.tokenizer:
             raise ValueError("the drafter's tokenizer is not the model's")
@@ -320,7 +333,7 @@ class Client:
         self._text, self._template = text, template_sum(text)
         self._in_use = text, self._template  # the text that the app has
         self._plain: Wording | None = None  # with no wording, a phone with another tokenizer is only denied
-        self._clock = RealClock()
+        self._clock = clock or RealClock()
         self._patience_s = patience_s
         self._reply: Reply | None = None
         self._closed = False
@@ -511,6 +524,11 @@ class Client:
     @property
     def has_key(self) -> bool:
         return self._key is not None
+
+    async def ask_for_key(self) -> None:
+        """Do not wait for the answer. A link keeps its order, so the key comes before the next request's admission."""
+        await self.sign_in()
+        self._phone.enquire()
 
     def key_for(self, erasures: tuple[bytes, ...]) -> bytes | None:
         """To seal the text of replies that came after just those. `forget_erased` fetches it, and drops it."""

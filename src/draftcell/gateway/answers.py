@@ -97,13 +97,12 @@ class Answer(ABC):
     def keep(self) -> None:  # noqa: B027
         """It has ended or broken off. An API whose ids can be named later stores what the caller was given."""
 
-    async def _pieces(self, reading: ReplyReading) -> AsyncIterator[Delta]:
-        async for piece in reading.pieces():
-            if not self._began:
-                self._began = True
-                self._source.began()
-            if self._source.body.include_reasoning or not piece.reasoning:
-                yield piece
+    def _take(self, piece: Delta) -> bool:
+        """Note that a piece has come, and say whether the caller is to be given it."""
+        if not self._began:
+            self._began = True
+            self._source.began()
+        return self._source.body.include_reasoning or not piece.reasoning
 
     def _delta_event(self, data: Json, name: str = "") -> bytes:
         """On request it is padded, so that its size on an encrypted link does not give away its text's."""

@@ -7,7 +7,6 @@ import secrets
 import ssl
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http import HTTPStatus
 from typing import NamedTuple
@@ -50,6 +49,7 @@ from draftcell.gateway.fields import ANY_MODEL
 from draftcell.gateway.listener import listen
 from draftcell.gateway.metrics import OK, MeteredRequest, Metrics
 from draftcell.gateway.pool import PROBE_S, SEAT_WITHIN_S, PhonePool
+from draftcell.gateway.readers import BodyReader
 from draftcell.gateway.responses.answer import Response, echo_of
 from draftcell.gateway.responses.body import CHAT_NAMES, ResponseBody
 from draftcell.gateway.responses.bookmark import Bookmark
@@ -135,7 +135,7 @@ class Gateway:
         self._max_tokens = max_tokens
         self._access = access
         self._stations = stations
-        self._readers = ThreadPoolExecutor(1, "short bodies"), ThreadPoolExecutor(1, "long bodies")
+        self._readers = BodyReader("short bodies"), BodyReader("long bodies")
         self._memory = ResponseMemory()
         self._riders = riders(self._memory) if riders else None
         self._metrics = Metrics(pool, ROUTES)
@@ -411,11 +411,11 @@ class Gateway:
     async def _answer(
         self, http: web.Request, kind: Kind, data: bytes, call: MeteredRequest, models: list[CellModel]
     ) -> web.StreamResponse:
-        loop, reader = asyncio.get_running_loop(), self._readers[len(data) > SHORT_BODY_BYTES]
+        reader = self._readers[len(data) > SHORT_BODY_BYTES]
         read = partial(self._read, http, kind, data, models)
-        asked = await loop.run_in_executor(reader, read, None)
+        asked = await reader.run(partial(read, None))
         while not isinstance(asked, Asked):
-            asked = await loop.run_in_executor(reader, read, await asked())
+            asked = await reader.run(partial(read, await asked()))
         await asked.conversation.confirm(asked.conversation.phones)
         request, ask = asked.choices[0].request, partial(self._ask, http, asked, call)
         if RIDER not in http:
@@ -564,15 +564,13 @@ async def _send(http: web.Request, answer: Answer, call: MeteredRequest, streame
         call.outcome = (error := _api_error(http, cause)).code
         return answer.failure(error)
 
-    async def events() -> AsyncIterator[bytes]:
-        async for data in answer.events():
-            yield data
+    def ended() -> None:
         call.outcome = OK
 
     try:
         if streamed:
             # In a task of its own, or each token would pass down through every coroutine that is waiting here.
-            return await asyncio.create_task(stream(http, events(), failure))
+            return await asyncio.create_task(stream(http, answer.events(), failure, ended))
         response, call.outcome = web.json_response(await answer.whole()), OK
         return response
     finally:

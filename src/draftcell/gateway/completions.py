@@ -28,7 +28,7 @@ class Completion(Answer):
     async def whole(self) -> Json:
         choices = []
         async for reading in self._readings():
-            pieces = [piece async for piece in self._pieces(reading)]
+            pieces = [piece async for piece in reading.pieces() if self._take(piece)]
             text = "".join(piece.text for piece in pieces if piece.call is None)
             reasoning = "".join(piece.reasoning for piece in pieces)
             content: Json = {"message": _message(reading, text, reasoning)} if self._chat else {"text": text}
@@ -39,9 +39,10 @@ class Completion(Answer):
     async def events(self) -> AsyncIterator[bytes]:
         async for reading in self._readings():
             role: Json = {"role": "assistant"}
-            async for piece in self._pieces(reading):
-                yield self._chunk(role | _delta(reading, piece), piece.text, None)
-                role = {}
+            async for piece in reading.pieces():
+                if self._take(piece):
+                    yield self._chunk(role | _delta(reading, piece), piece.text, None)
+                    role = {}
             yield self._chunk(role | {"content": ""}, "", reading.finish_reason())
         if self._source.body.stream_options.include_usage:
             yield event({**self._head, "choices": [], "usage": self._usage()})

@@ -64,9 +64,14 @@ class _Body:
 
 
 async def stream(
-    http: web.Request, events: AsyncIterator[bytes], failure: Callable[[ClientError], bytes]
+    http: web.Request,
+    events: AsyncIterator[bytes],
+    failure: Callable[[ClientError], bytes],
+    ended: Callable[[], object] = lambda: None,
 ) -> web.StreamResponse:
-    """No keep-alive comments are sent, since the `openai` SDK fails on one in a stream that has ids.
+    """Send the events, and call `ended` after the last. If they raise, `failure` gives the stream's last words.
+
+    No keep-alive comments are sent, since the `openai` SDK fails on one in a stream that has ids.
 
     HTTP/1.0, which nginx speaks by default, has no chunks, so any orderly close ends a body. Until the last event has
     left this process, the kernel is therefore told to reset the connection instead, even if the process is killed.
@@ -91,6 +96,7 @@ async def stream(
                 body.write()
                 await _flush(transport)
                 return response
+            ended()
             body.write()
             if unframed and not http.secure:  # TLS marks the end itself, and closes only once that has been read
                 await _flush(transport)

@@ -1,5 +1,6 @@
 """Reading a chat's reply as thinking, text and tool calls."""
 
+import io
 import json
 import re
 from collections.abc import Sequence
@@ -50,7 +51,8 @@ class CallReader:
         self._all_text = text_may_lead and thinking == Thinking.NONE and not (has_tools or stop)
         self._step = self._read_text
         self._held = ""
-        self._given: list[Delta] = []
+        # Not lists of pieces: a gateway's collector would walk one for each token of each of its streams.
+        self._content, self._reasoning = io.StringIO(), io.StringIO()
 
     @property
     def whole(self) -> bool:
@@ -66,8 +68,7 @@ class CallReader:
     @property
     def message(self) -> ChatMessage:
         """The reply so far, for the conversation. It has calls only if all of them are complete."""
-        content = "".join(piece.text for piece in self._given if piece.call is None)
-        reasoning = "".join(piece.reasoning for piece in self._given)
+        content, reasoning = self._content.getvalue(), self._reasoning.getvalue()
         return ChatMessage("assistant", content, tuple(self.calls) if self.whole else (), reasoning=reasoning)
 
     def feed(self, text: str) -> list[Delta]:
@@ -85,7 +86,11 @@ class CallReader:
 
     def _give(self, pieces: list[Delta]) -> list[Delta]:
         pieces = [piece for piece in pieces if piece.text or piece.name or piece.reasoning]
-        self._given += pieces
+        for piece in pieces:
+            if piece.reasoning:
+                self._reasoning.write(piece.reasoning)
+            elif piece.call is None:
+                self._content.write(piece.text)
         return pieces
 
     def _read(self, thought: str, rest: str) -> list[Delta]:

@@ -1,6 +1,7 @@
 """The shapes of a response. A whole one is what the last event of its stream would hold."""
 
-from collections.abc import AsyncIterator, Iterator
+import io
+from collections.abc import AsyncIterator, Iterable, Iterator
 from secrets import token_hex
 
 import msgspec
@@ -41,7 +42,8 @@ class Response(Answer):
         self._conversation = conversation if conversation.stored else None
         self._starting_after = starting_after
         self._output: list[Json] = []
-        self._open: list[Delta] = []
+        self._open: Delta | None = None  # the first piece of the open item
+        self._open_text = io.StringIO()
         self._number = -1  # of the last event
         self._head: Json = echo | {
             "id": source.bookmark.id if source.bookmark else f"{PREFIX}{token_hex(12)}",
@@ -55,15 +57,27 @@ class Response(Answer):
         }
 
     async def whole(self) -> Json:
-        async for _ in self._steps():
-            pass
+        async for piece in self._reading.pieces():
+            if self._take(piece):
+                list(self._add(piece))
+        list(self._end())
         return self._head
 
     async def events(self) -> AsyncIterator[bytes]:
-        async for kind, fields in self._steps():
+        yield self._numbered([("created", {"response": self._head}), ("in_progress", {"response": self._head})])
+        async for piece in self._reading.pieces():
+            if self._take(piece):
+                yield self._numbered(self._add(piece))
+        yield self._numbered(self._end())
+
+    def _numbered(self, steps: Iterable[Step]) -> bytes:
+        """The events of those steps, less any that the caller has had. Each is encoded before the next step is made."""
+        events = b""
+        for kind, fields in steps:
             self._number += 1
             if self._number > self._starting_after:
-                yield self._event(f"response.{kind}", fields)
+                events += self._event(f"response.{kind}", fields)
+        return events
 
     def failure(self, error: ApiError) -> bytes:
         """The `openai` SDK raises only for an event that has `error`, and its types have the same fields flat."""
@@ -92,8 +106,10 @@ class Response(Answer):
             self._conversation = None
             return
         items = self._output[:-1] if self._open else self._output
-        if self._open and self._open[0].call is None:
-            items.append(self._output[-1] | {"status": "incomplete", "content": [self._part(self._open_text())]})
+        if self._open and self._open.call is None:
+            items.append(
+                self._output[-1] | {"status": "incomplete", "content": [self._part(self._open_text.getvalue())]}
+            )
         status = "cancelled" if self._head["status"] == "in_progress" else self._head["status"]
         response = self._head | {"status": status, "output": items}
         self._conversation.keep(str(self._head["id"]), response, self._history, msgspec.convert(items, list[Turn]))
@@ -103,24 +119,16 @@ class Response(Answer):
         data = fields | {"type": kind, "sequence_number": self._number}
         return self._delta_event(data, kind) if "delta" in data else event(data, kind)
 
-    async def _steps(self) -> AsyncIterator[Step]:
-        yield "created", {"response": self._head}
-        yield "in_progress", {"response": self._head}
-        async for piece in self._pieces(self._reading):
-            for step in self._add(piece):
-                yield step
-        for step in self._end():
-            yield step
-
     def _add(self, piece: Delta) -> Iterator[Step]:
-        if self._open and _place(self._open[0]) != _place(piece):
+        if self._open and _place(self._open) != _place(piece):
             yield from self._close("completed")
-        self._open.append(piece)
-        if len(self._open) == 1:
+        if self._open is None:
+            self._open, self._open_text = piece, io.StringIO()
             self._output.append(self._new_item(piece) | {"status": "in_progress"})
             yield "output_item.added", self._item()
             if piece.call is None:
                 yield "content_part.added", self._within(content_index=0, part=self._part(""))
+        self._open_text.write(piece.reasoning or piece.text)
         if piece.reasoning:
             yield "reasoning_text.delta", self._within(content_index=0, delta=piece.reasoning)
         elif piece.text and piece.call is None:
@@ -138,7 +146,8 @@ class Response(Answer):
         return {"id": f"fc_{own}", "type": "function_call", "name": piece.name, "call_id": call_id, "arguments": ""}
 
     def _close(self, status: str) -> Iterator[Step]:
-        item, text, first = self._output[-1], self._open_text(), self._open[0]
+        item, text, first = self._output[-1], self._open_text.getvalue(), self._open
+        assert first is not None
         if first.call is None:
             item |= {"status": status, "content": [self._part(text)]}
             if first.reasoning:
@@ -149,15 +158,12 @@ class Response(Answer):
         else:
             item |= {"status": status, "arguments": text}
             yield "function_call_arguments.done", self._within(name=item["name"], arguments=text)
-        self._open.clear()
+        self._open = None
         yield "output_item.done", self._item()
-
-    def _open_text(self) -> str:
-        return "".join(piece.reasoning + piece.text for piece in self._open)
 
     def _part(self, text: str) -> Json:
         """Of the open item."""
-        if self._open[0].reasoning:
+        if self._open and self._open.reasoning:
             return {"type": "reasoning_text", "text": text}
         return {"type": "output_text", "text": text, "annotations": [], "logprobs": []}
 
@@ -165,7 +171,7 @@ class Response(Answer):
         cut = self._reading.finish_reason() == "length"
         status = "incomplete" if cut else "completed"
         # An agent would take a response with no message or call for a turn that must be run again.
-        if not self._output or (self._open[0].reasoning and not cut):
+        if self._open is None or (self._open.reasoning and not cut):
             yield from self._add(Delta(""))
         yield from self._close(status)
         prompt, reply = self._source.prompt_tokens, self._reading.reply

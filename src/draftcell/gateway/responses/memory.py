@@ -211,7 +211,7 @@ class Conversation:
     async def confirm_for(self, phone: Client) -> tuple[bytes, ...] | None:
         """Call once that phone is about to ask. The cell checks for it, given these erasures in the request."""
         if self.stored and not phone.has_key:  # now, so that a reply that breaks off can be kept
-            await phone.forget_erased()
+            await phone.ask_for_key()
         await self.confirm(self.phones - {phone})
         return self._answers.get(phone, NOTHING_KEPT).erasures if self._recalled else None
 

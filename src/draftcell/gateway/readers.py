@@ -1,0 +1,32 @@
+"""The threads that read requests' bodies. One body can take seconds, so none is read on the event loop."""
+
+import asyncio
+from collections.abc import Callable
+from concurrent import futures
+from typing import Any, TypeVar
+
+USUALLY_WITHIN_S = 0.002
+
+T = TypeVar("T")
+
+
+class BodyReader:
+    """Owns one thread, which reads one body at a time."""
+
+    def __init__(self, name: str) -> None:
+        self._thread = futures.ThreadPoolExecutor(1, name)
+        self._latest: futures.Future[Any] | None = None
+
+    async def run(self, read: Callable[[], T]) -> T:
+        """What `read` gives. If the thread is free, the loop stands still for as long as a usual body takes.
+
+        A busy loop gives the interpreter up at each system call, and has taken it back before the thread wakes. Beside
+        it, a body that needs under a millisecond took ten (journal/station-gateway.md).
+        """
+        free = self._latest is None or self._latest.done()
+        self._latest = job = self._thread.submit(read)
+        if free:
+            futures.wait([job], USUALLY_WITHIN_S)
+        if job.done():
+            return job.result()
+        return await asyncio.wrap_future(job)
