@@ -1,6 +1,6 @@
 # A restarted app waits out each paused server
 
-State: open
+State: fixed
 
 Found by: a tester of the servers' timing
 
@@ -13,10 +13,16 @@ The primary and one standby are paused, and an app restarts in mid-reply and ask
 A phone gives each opening link the uplink to itself, for as long as the weakest phone's handshake may take: 2.5 s, or 4 s with TLS. Once it has made one handshake in a cell it knows its own speed, and waits only about a second for a server that it has merely guessed.
 A phone that has just started has made none, so it waits out both.
 
-## The test
+## The fix
 
-`test_an_app_that_restarts_beside_two_paused_servers_goes_on_within_5_s` in `tests/sim/test_restarted_apps.py` is expected to fail.
+Both clients store that time with the reply that they remember. An app that asks for the same reply again uses it until it has made a handshake of its own.
+It belongs to that reply and not to the device, since yesterday's handshake says little of today's radio. So a restarted app with a new question, or with `remember` off, still waits out each paused server.
+To dial sooner with no such evidence would make a weak phone's handshakes share its uplink, and was not tried.
 
-## What could mend it
+## The tests
 
-Both clients could keep the time of their last handshake beside the reply that they remember. To dial sooner without that would make a weak phone's handshakes share its uplink. Neither was tried.
+`test_an_app_that_restarts_beside_two_paused_servers_goes_on_within_5_s` in `tests/sim/test_restarted_apps.py`, and two scripts in `tests/vectors/again.json`, which both clients run.
+
+## What it cost
+
+One more read of the stored replies, at a first dial for a request that is not new. A phone whose radio has weakened since the reply began may now open a second link while its first is still opening.

@@ -95,7 +95,6 @@ def test_a_cell_in_doubt_keeps_room_for_a_reply_that_only_the_missing_server_has
     assert (len(session.shown) > len(shown)) == remembers
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="restarted-app-waits-out-paused-servers.md")
 def test_an_app_that_restarts_beside_two_paused_servers_goes_on_within_5_s():
     sim, storage = running({"count": 1, "join_s": 900}, servers=5, for_s=3), Storage()
     assert App(sim, 0, storage).read()

@@ -324,6 +324,11 @@ export class Links {
     return Promise.all(this.#all().map((link) => link.greet?.(token)));
   }
 
+  /** An earlier run of the app had that `guessMs`. It stands until this one has made a handshake. */
+  recallSpeed(guessMs) {
+    this.guessMs = Math.max(guessMs, GUESS_MS);
+  }
+
   forgetDenials() {
     this.#deniedAt = null;
     this.#deniedBy.clear();

@@ -102,6 +102,7 @@ export class Phone {
     this.#session.wording = wording;
     try {
       this.#session.enter(this.#hello.cell, this.#links);
+      this.#session.greeted();
       this.#tick();
     } catch (error) {
       // The app gets no reply, so it could never end this session.
@@ -171,6 +172,7 @@ export class Phone {
       begun: () => Boolean(this.#running?.admitted),
       onToken: (token) => {
         this.#places.greetedWith(token);
+        this.#running?.greeted();
         return this.#links.greetWith(token);
       },
       onSwitch: () => {

@@ -81,20 +81,26 @@ export class Places {
     place.maybeStored = false;
     const stored = this.#living().find(({ key }) => key === place.key);
     if (!stored || place.session) return;
-    const { session, cell, servedOn, length, textHash, room, erasures } = stored;
+    const { session, cell, servedOn, length, textHash, room, erasures, guessMs } = stored;
     Object.assign(place, { session: Uint8Array.from(session), cell, servedOn, length, textHash, room, erasures });
-    place.shown = true;
+    Object.assign(place, { guessMs, shown: true });
+  }
+
+  /** The `guessMs` of the links that served the place, if an earlier page stored it: how quick its handshakes were. */
+  guessMs(place) {
+    const stored = this.#item && place.maybeStored && this.#living().find(({ key }) => key === place.key);
+    return typeof stored?.guessMs === "number" ? stored.guessMs : Infinity;
   }
 
   /** One that has no text is taken out of the storage. So are those that began before one of its erasures. */
-  store({ key, session, cell, servedOn, length, textHash, room, erasures }) {
+  store({ key, session, cell, servedOn, length, textHash, room, erasures, guessMs }) {
     for (const erasure of erasures) this.#erasures.add(erasure);
     for (const [each, place] of this.#latest) if (place.session && this.#isErased(place)) this.#latest.delete(each);
     if (!this.#item) return;
     // Another tab of the same rider may have stored places too.
     const places = this.#living().filter((place) => place.key !== key);
     if (session && length > 0 && !this.#isErased({ erasures }))
-      places.push({ key, session: [...session], cell, servedOn, length, textHash, room, erasures });
+      places.push({ key, session: [...session], cell, servedOn, length, textHash, room, erasures, guessMs });
     try {
       this.#storage.setItem(this.#item, JSON.stringify(places.slice(-PLACES_KEPT)));
     } catch (error) {

@@ -153,6 +153,11 @@ export class Session extends EventTarget {
     this.switched();
   }
 
+  /** The rider is known. An app that has restarted in mid-reply need not wait out each server that is paused. */
+  greeted() {
+    if (this.#links.guessMs === Infinity) this.#links.recallSpeed(this.#places.guessMs(this.#place));
+  }
+
   /** A newcomer that was refused keeps to its time, so that it does not crowd the resumes of a failover. */
   switched() {
     if (this.#refused && !this.#id) return;
@@ -258,7 +263,8 @@ export class Session extends EventTarget {
   #noteShown(whole = false) {
     const { shown } = this;
     if (this.withheld || !(whole || shown.length >= Math.max(this.#place.length, 1))) return false;
-    this.#places.store(Object.assign(this.#place, { length: shown.length, textHash: hashOf(shown) }));
+    const { guessMs } = this.#links;
+    this.#places.store(Object.assign(this.#place, { length: shown.length, textHash: hashOf(shown), guessMs }));
     return true;
   }
 

@@ -142,7 +142,7 @@ class Links:
         self.trouble = "no server has answered"  # the latest reason for having no primary
         self.flowing = False  # a reply is under way, so a spare's handshake holds up nothing urgent
         self.newcomer = False  # a rider who has moved in is no part of a crowd, so its first spares need no spread
-        self._guess_s = inf  # by the first handshake in a cell, which is the slowest since the phone has no share yet
+        self.guess_s = inf  # by the first handshake in a cell, which is the slowest since the phone has no share yet
         self._clock = clock
         self._network = network
         self._owner = owner
@@ -233,7 +233,11 @@ class Links:
             line.old_token = True
 
     def follow_move(self, last: "Links") -> None:
-        self.newcomer, self._guess_s = True, last._guess_s
+        self.newcomer, self.guess_s = True, last.guess_s
+
+    def recall_speed(self, guess_s: float) -> None:
+        """An earlier run of the app had that `guess_s`. It stands until this one has made a handshake."""
+        self.guess_s = max(guess_s, GUESS_S)
 
     def need(self, needed: bool) -> None:
         """A phone with no session keeps the links that it has, but dials none."""
@@ -474,7 +478,7 @@ class Links:
         handshake_s = line.heard_at - line.dialled_at
         self._lookout.handshake_s = min(self._lookout.handshake_s, handshake_s)
         if not self.known_epoch:
-            self._guess_s = max(GUESS_S, 1.5 * handshake_s)
+            self.guess_s = max(GUESS_S, 1.5 * handshake_s)
         if self.primary is None:
             if not (self.any_open or self.epoch == status.epoch):
                 self._lost_at = line.heard_at  # the primary has yet to be dialled
@@ -735,7 +739,7 @@ class Links:
             return OPEN_WITHIN_S
         guess = self.primary is None and not (self.known_epoch and line.url == self._members[0])
         winner = url == self._members[0] and self.known_epoch > line.dialled_in
-        return min(self._handshake_s, (0.0 if winner else self._guess_s) if guess else inf)
+        return min(self._handshake_s, (0.0 if winner else self.guess_s) if guess else inf)
 
     def _hold_off(self, seconds: float, spread_s: float = 0.0) -> None:
         self._unhurried_at = self._clock.time() + self._about(seconds) + self._jitter.uniform(0, spread_s)

@@ -246,6 +246,8 @@ class Phone:
         for line in self.links.ungreeted:
             line.greeted, line.prefixes = True, self.quoter.prefixes
             line.link.send(hello)
+        if session := self.session:
+            session.greeted()
 
     def offered(self, line: ServerLink, texts: Prefixes | Posted) -> None:
         if isinstance(texts, Posted):

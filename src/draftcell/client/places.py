@@ -9,6 +9,7 @@ vouches by it. It holds digests and no text, and drops what an erasure has taken
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from math import inf
 from typing import Protocol
 
 import msgspec
@@ -41,6 +42,7 @@ class Place:
     text_hash: int = 0  # of that
     room: int = 0  # see `NamingAdmit`
     erasures: tuple[bytes, ...] = ()  # likewise
+    guess_s: float | None = None  # of the links that served it, so how quick the phone's handshakes were
     sure: bool = False  # the app was given no more than `length`, so the phone may vouch for that
     maybe_stored: bool = False  # an earlier run may have left it on the disk
     terms: Terms = field(default_factory=dict)
@@ -56,6 +58,7 @@ class StoredPlace(msgspec.Struct):
     text_hash: Hash
     room: Count
     erasures: tuple[bytes, ...]
+    guess_s: float | None = None
 
 
 class Places:
@@ -82,14 +85,25 @@ class Places:
 
     def recall(self, place: Place) -> None:
         """Fill the place in from what an earlier run of the app stored. Call once a link is open."""
-        if self._storage is None or self._rider is None or not place.maybe_stored:
-            return
-        place.maybe_stored = False
-        stored = _living(self._storage.read(self._rider), self._clock.date(), self._erasures).get(place.key)
+        stored = self._stored(place)
+        if self._rider is not None:
+            place.maybe_stored = False
         if stored is not None:
             for name, value in msgspec.structs.asdict(stored).items():
                 setattr(place, name, value)
             place.shown = True
+
+    def guess_s(self, place: Place) -> float:
+        """The `guess_s` of the earlier run that stored the place, if one did."""
+        stored = self._stored(place)
+        if stored is None or stored.guess_s is None:
+            return inf
+        return stored.guess_s
+
+    def _stored(self, place: Place) -> StoredPlace | None:
+        if self._storage is None or self._rider is None or not place.maybe_stored:
+            return None
+        return _living(self._storage.read(self._rider), self._clock.date(), self._erasures).get(place.key)
 
     def store(self, place: Place) -> None:
         """One that has no text is taken off the disk. One that has no key is no request's."""

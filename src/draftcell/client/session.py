@@ -2,6 +2,7 @@
 
 from array import array
 from collections.abc import Callable
+from math import inf
 
 import msgspec
 
@@ -172,6 +173,11 @@ class PhoneSession:
         if self.withheld:
             self.end(UnavailableError("the rider moved while a silent cell's reply was being made anew; ask again"))
 
+    def greeted(self) -> None:
+        """The rider is known. An app that has restarted in mid-reply need not wait out each server that is paused."""
+        if self._links.guess_s == inf:
+            self._links.recall_speed(self._places.guess_s(self._place))
+
     def switched(self) -> None:
         self._places.recall(self._place)
         if self.id is not None or self._retry is None:
@@ -249,6 +255,7 @@ class PhoneSession:
         if self.withheld or not (self.finish or len(shown) >= max(place.length, 1)):
             return False
         place.length, place.text_hash = len(shown), hash_of(array("I", shown))
+        place.guess_s = self._links.guess_s
         self._places.store(place)
         return True
 
