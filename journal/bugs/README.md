@@ -29,7 +29,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A cell that is full of long replies admits nobody until one ends](long-replies-keep-a-cell-dark.md) | partly fixed | [random fleets](../quiet-pools.md#dark-cells) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
-| [A cell whose riders stay for only a second or two is slow to move](short-stays-hold-up-a-move.md) | open | a tester of the servers' timing |
+| [A cell whose riders stay for only a second or two is slow to move](short-stays-hold-up-a-move.md) | fixed | a tester of the servers' timing |
 | [A restarted app waits out each paused server](restarted-app-waits-out-paused-servers.md) | fixed | a tester of the servers' timing |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | partly fixed | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | partly fixed | the review of 0.3.0 |

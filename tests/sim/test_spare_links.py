@@ -93,7 +93,6 @@ def test_a_large_crowd_puts_no_spare_link_off(monkeypatch):
     assert spare_links(running(PASSING, max_batch=64, fixed_ms=30, for_s=12))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="short-stays-hold-up-a-move.md")
 def test_a_cell_whose_riders_leave_before_they_open_spares_is_drained_without_being_forced():
     sim = running(PASSING | {"count": 360, "join_s": [0, 18], "reply_tokens": 30}, max_batch=64, fixed_ms=30, for_s=3)
     old = sim.primary()

@@ -374,7 +374,10 @@ export class Links {
 
   #openSpare(url, now) {
     this.#spareAt ??= now + SPARE_GAP_MS + spreadMs(url);
-    if (now < this.#spareAt || this.#putsSparesOff(now)) return;
+    // The primary may want them sooner than that, as when it is to move riders who stay for only seconds.
+    const { spares_ms: sparesMs } = this.primary.status;
+    const hurried = sparesMs > 0 && sparesMs < SPARE_GAP_MS;
+    if ((now < this.#spareAt && !hurried) || this.#putsSparesOff(now)) return;
     this.#spareAt = null;
     this.#open(url);
   }

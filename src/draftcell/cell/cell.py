@@ -146,7 +146,7 @@ class Cell:
         handover, standbys = service.handover, service.handover.successors.listed
         moving = bool(handover.held or handover.leaving or self._resources.draining)
         well = all(each.condition.healthy for each in standbys)
-        self._spares.review(steady=self.serving and well and not moving and not self.settings.bytes_per_draft_token)
+        self._spares.review(steady=self.serving and well and not self.settings.bytes_per_draft_token, moving=moving)
         if self._spares.put_off_ms and self._spares.none_due(now):
             for each in standbys:
                 each.linked_at = now

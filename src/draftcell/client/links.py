@@ -311,7 +311,10 @@ class Links:
             return
         line.unheard = line.unheard and isinstance(message, Status)
         if isinstance(message, Ack):
+            was_flowing = self.flowing
             self._owner.answered(message, line is self.primary)
+            if self.flowing and not was_flowing and self._spares_hurried:
+                self._dial_next()
         elif isinstance(message, Prefixes | Posted):
             self._owner.offered(line, message)
         elif isinstance(message, Kept):
@@ -709,13 +712,21 @@ class Links:
             opening += [beside] * beside.link.reached
         # When the radio comes back, the first dial takes the uplink. So guesses follow a failure of the likeliest.
         next_try = due.get(self._members[0], 0.0)
+        unhurried_at = 0.0 if self._spares_hurried else self._unhurried_at
         for url, at in due.items():
             if not advised and self._likeliest_failed_at < at < next_try < self._likeliest_failed_at + REDIAL_S:
                 at = next_try
             free_at = max((line.heard_at + self._alone_s(line, url) for line in opening), default=0.0)
             urgent = searching and (url == self._members[0] or not advised)
-            due[url] = max(at, free_at, 0.0 if urgent else min(max(wanted_at, self._unhurried_at), first_spare_at))
+            due[url] = max(at, free_at, 0.0 if urgent else min(max(wanted_at, unhurried_at), first_spare_at))
         return due
+
+    @property
+    def _spares_hurried(self) -> bool:
+        """The primary wants them sooner than the usual gap, as when it is to move riders who stay for only seconds."""
+        if self.primary is None or self.primary.status is None:
+            return False
+        return 0 < self.primary.status.spares_ms < 1000 * SPARE_GAP_S
 
     def _spares_at(self) -> float:
         """From when spares are wanted. Where riders stay for only seconds, the primary lets a phone put them off.

@@ -320,7 +320,7 @@ class Status(PhoneMessage, tag=16):
     doubt: int = 0  # names this term, while it serves only sessions that their phones vouch for
     notice: str = ""  # the version of the cell's, if it has one
     prefixes: int | None = None  # their version. It is needed only if `relayed`, as that link's own are the standby's.
-    spares_ms: int = 0  # a phone that is being served may open no spare link until this link is so old
+    spares_ms: int = 0  # a phone that is being served should open its spares when this link is so old, if not 0
 
 
 class Admit(PhoneMessage, tag=17):
