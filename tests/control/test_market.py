@@ -29,3 +29,19 @@ def test_noise_hardly_lifts_a_settled_price():
 
 def test_a_shortage_that_prefill_causes_hardly_raises_the_price():
     assert list(prices(4.0, 12, prefilling=0.7))[-1] < 1.3
+
+
+@pytest.mark.parametrize("lowest_bid", [-2.0, 1.0, 9.0])
+def test_the_servers_guesses_are_priced_by_what_turns_yield_whatever_a_slot_costs(lowest_bid):
+    """As on a CPU, where a guess must be right four times in five to pay for its time."""
+    cost = VerifierCost(64)
+    cost.fixed_s, cost.per_sequence_s, cost.per_token_s = 0.064, 0.0015, 0.002
+    market = Market(cost, RateFloor(ControlSettings(), False), False)
+    market.guessing, check_prices = True, []
+    for plan in range(1, 60):
+        market.picked(plan / 4, 64, lowest_bid, True)
+        market.turned(0.288, tokens=1.9, checked=1.0)
+        market.settle(guessed=2.8, guesses=3.0)
+        check_prices.append(market.check_price)
+    assert min(check_prices) > 0.79
+    assert max(check_prices) < 0.86

@@ -45,6 +45,8 @@ class Market:
         self._cost = cost
         self._token_cutoff = self.guessed = 0.0
         self._matched = 0.5  # drafted tokens, in a turn
+        self._checked = 0.5  # the same, whether they matched or not
+        self.guessing = False  # the server has guesses of its own
         self._size = float(cost.max_batch)
         self._gain = 1
         self.pace_s = LONGEST_WAIT_S if padded else QUICKEST_PACE_S  # the longest wait that it plans for
@@ -108,9 +110,11 @@ class Market:
         """The best token that a batch had no room for was worth this much."""
         self._token_cutoff += 0.05 * (worth - self._token_cutoff)
 
-    def turned(self, seconds: float, tokens: float) -> None:
-        """A batch took this long from its picking to its verdicts, and yielded this many tokens a sequence."""
-        self._matched += max(MATCHED_SMOOTHING, YOUNG / (YOUNG + self.batches)) * (tokens - 1 - self._matched)
+    def turned(self, seconds: float, tokens: float, checked: float) -> None:
+        """A batch took this long from its picking to its verdicts. A sequence yielded and had checked so many."""
+        weight = max(MATCHED_SMOOTHING, YOUNG / (YOUNG + self.batches))
+        self._matched += weight * (tokens - 1 - self._matched)
+        self._checked += weight * (checked - self._checked)
         self.turn_s += 0.1 * (min(seconds, LONGEST_WAIT_S) - self.turn_s)
 
     def settle(self, guessed: float = 0.0, guesses: float = 0.0) -> None:
@@ -142,13 +146,24 @@ class Market:
         worth = (self.slot_price + free) * self._size + self._hurry * (1 - self._away) * self.turn_s
         size = max(min(self._size + cost.guests, cost.max_batch), self._size)
         second_price = worth * (size / self._size) / cost.predict(round(size), 0)
-        self.check_price = max(second_price * cost.per_token_s, LEAST_TOKEN_PRICE)
+        check_second_price = self._within_yield(second_price, round(size)) if self.guessing else second_price
+        self.check_price = max(check_second_price * cost.per_token_s, LEAST_TOKEN_PRICE)
         self.token_price = max(self.check_price, self._token_cutoff)
         self.least_price = min(second_price * cost.per_sequence_s - free, self.slot_price)
         self._price_messages(elapsed_s)
         self._cutoffs = self._batches = 0.0
         self._home_batches = self._slots = self._home_slots = self._bought = 0
         self._derive()
+
+    def _within_yield(self, second_price: float, size: int) -> float:
+        """A second of the verifier is worth no less than bare turns would yield in it, and no more than turns do.
+
+        Phones' drafts follow the price slowly, but the server's guesses follow it at once. Where a check costs nearly
+        as much as a turn, that made it swing between nothing and several tokens (journal/vllm-speed.md).
+        """
+        bare = size / self._cost.predict(size, 0)
+        usual = size * (1 + self._matched) / self._cost.predict(size, round(size * self._checked))
+        return max(min(second_price, usual), bare)
 
     def _price_messages(self, elapsed_s: float) -> None:
         """A verifier that idles between full batches is waiting for this process. Fewer, longer drafts relieve it."""

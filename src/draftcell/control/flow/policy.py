@@ -113,7 +113,8 @@ class Flow(Controller):
     def verified(self, now: float, outcomes: list[Outcome]) -> list[Order]:
         if outcomes and not outcomes[-1].ran:
             tokens = sum([outcome.gained - outcome.ran for outcome in outcomes]) + self._running_on
-            self.market.turned(now - self._picked_at[outcomes[-1].seat], tokens / (len(outcomes) + self._running_on))
+            checked, turns = sum([outcome.checked for outcome in outcomes]), len(outcomes) + self._running_on
+            self.market.turned(now - self._picked_at[outcomes[-1].seat], tokens / turns, checked / turns)
         return super().verified(now, outcomes)
 
     def _fill(self, now: float, room: Room) -> tuple[Ints, Ints]:
@@ -245,6 +246,7 @@ class Flow(Controller):
     def _plan_steps(self, now: float) -> Iterator[None]:
         """One step at each tick, since a fast verifier would run dry during all of them together."""
         market, last_price = self.market, self.market.slot_price
+        market.guessing = self.guesses.corpus() is not None
         market.settle(self.guesses.tokens, self.guesses.checked)
         self.estimates.token_price = market.token_price
         if not len(seats := self._refresh(now)):
