@@ -10,6 +10,9 @@ Each engine has a thread on every core but one, as `vllm serve` chooses for itse
 processes share those cores. A cell also needs a standby, whose vLLM checks nothing but prefills what a failover would
 need. It has the lower half of the cores, as on a second machine, and `vllm serve` leaves those unused.
 Riders ask without pause, and never one of the corpus's questions or one that a cache might have.
+
+Each turn gives two rates. One leaves out a warm-up, which a crowd's prompts outlast. That favours the server which does
+the most prefill first, and makes the fewest tokens meanwhile. The other counts from the first ask, when all are empty.
 """
 
 import asyncio
@@ -84,7 +87,8 @@ class Contender:
     name: str
     sdk: openai.AsyncOpenAI
     children: list[LabProcess]
-    rates: defaultdict[int, list[float]] = field(default_factory=lambda: defaultdict(list))  # by the number of riders
+    # By the number of riders, and by what was counted.
+    rates: defaultdict[tuple[int, str], list[float]] = field(default_factory=lambda: defaultdict(list))
     replies: dict[str, str] = field(default_factory=dict)  # the whole ones, by question
 
 
@@ -101,7 +105,7 @@ async def ride(sdk: openai.AsyncOpenAI, setup: Setup, questions: Iterator[str], 
 
 
 async def crowd(contender: Contender, setup: Setup, text: Text, riders: int, questions: list[str]) -> None:
-    """Notes the tokens a second of the text that arrived after the warm-up, which one tokenizer counts for all."""
+    """Notes the tokens a second of the text that arrived, which one tokenizer counts for all."""
     warmup_s, answers, unasked = 1 + riders / 10, list[Answer](), iter(questions)
     start = time.monotonic() + warmup_s
     end = start + setup.seconds
@@ -114,12 +118,15 @@ async def crowd(contender: Contender, setup: Setup, text: Text, riders: int, que
         raise SystemExit("the riders ran out of questions, so give more, or fewer rounds or seconds")
     before, after = (sum(map(len, text.encode_replies([each.text_at(at) for each in answers]))) for at in (start, end))
     rate = (after - before) / setup.seconds
-    contender.rates[riders].append(rate)
+    whole_rate = after / (warmup_s + setup.seconds)
+    contender.rates[riders, "after the warm-up"].append(rate)
+    contender.rates[riders, "from the first ask"].append(whole_rate)
     contender.replies |= {each.question: each.text_at(time.monotonic()) for each in answers if each.whole}
     first_s = [each.pieces[0][0] - each.asked_at for each in answers if each.pieces]
     waits = f"first token in {median(first_s):.2f} s, at worst {max(first_s):.2f} s"
     unanswered = f"{len(answers) - len(first_s)} had none yet"
-    print(f"{contender.name:12}{riders:3} riders: {rate:6.1f} tokens/s; {waits}; {unanswered}", flush=True)
+    rates = f"{rate:6.1f} tokens/s, or {whole_rate:.1f} from the first ask"
+    print(f"{contender.name:12}{riders:3} riders: {rates}; {waits}; {unanswered}", flush=True)
     await asyncio.sleep(SETTLE_S)
 
 
@@ -144,10 +151,10 @@ async def take_turns(contenders: list[Contender], setup: Setup, questions: Path)
 
 
 def report(baseline: Contender, other: Contender) -> None:
-    for riders, rates in other.rates.items():
-        ratios = [own / theirs for own, theirs in zip(rates, baseline.rates[riders], strict=True)]
+    for (riders, counted), rates in other.rates.items():
+        ratios = [own / theirs for own, theirs in zip(rates, baseline.rates[riders, counted], strict=True)]
         each_round = ", ".join(f"{ratio:.2f}" for ratio in ratios)
-        print(f"{other.name:12}{riders:3} riders: {median(ratios):.2f} times {baseline.name} ({each_round})")
+        print(f"{other.name:12}{riders:3} riders, {counted}: {median(ratios):.2f} times {baseline.name} ({each_round})")
     common = baseline.replies.keys() & other.replies.keys()
     differing = [question for question in common if baseline.replies[question] != other.replies[question]]
     print(f"{other.name:12}{len(differing)} of {len(common)} replies differ from those of {baseline.name}")
