@@ -16,7 +16,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
 | [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | partly fixed | the simulator's random faults, and the model of saved state |
 | [A copy that a move left behind was served as the whole reply](copy-left-by-a-move.md) | partly fixed | testers of moves |
-| [An erasure deleted replies that were asked for after it](erasure-takes-later-replies.md) | partly fixed | the check of the promises, and a tester of the known limits |
+| [An erasure deleted replies that were asked for after it](erasure-takes-later-replies.md) | fixed, or impossible | the check of the promises, and a tester of the known limits |
 | [A full disk keeps expired text](full-disk-keeps-expired-text.md) | partly fixed | the author of [the start on a full disk](full-disk-cannot-start.md) |
 | [A reply that had waited out a doubt found the cache full](no-cache-after-a-doubt.md) | partly fixed | `chaos`, in seed 60003692 |
 | [A cell in doubt gives riders a notice that was replaced](replaced-notice-in-doubt.md) | partly fixed | a tester of the core |

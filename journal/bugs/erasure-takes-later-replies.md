@@ -1,6 +1,6 @@
 # An erasure deleted replies that were asked for after it
 
-State: partly fixed
+State: fixed wherever a clock that ran throughout can show the order; the rest is impossible
 
 Found by: the check of the promises, and a tester of the known limits at 8abbf692
 
@@ -14,6 +14,10 @@ Found by: the check of the promises, and a tester of the known limits at 8abbf69
 An erasure has no time, so it took every session that had not heard of it.
 
 ## The fix
+
+[One rule for every copy](../stopwatches.md) has replaced the design that the next sections describe, which is in d7f0669c. [What is left](#what-is-left) is at the end.
+
+## The first design
 
 - The command grants an etcd lease that is named after the erasure and holds no key. What has run off it is the erasure's age, at least. A server reads that with each new erasure, and passes it on with it.
 - A primary notes when it opened each session (`sessions/births.py`). If that was after all of the rider's new erasures, the session names them, and is sent whole to the standbys.
@@ -66,7 +70,7 @@ A takeover needs the store, so a standby always hears of the erasure before it c
 | --- | --- |
 | Every standby spares its copy | Not built. It is the first form again: a short copy survives where a longer one had no age. |
 | Each server saves a note of what it dropped, for the census to compare | Not built. It is a new kind of saved state, and a restarted server drops its copy before anyone can ask. |
-| **The standby keeps the text in memory alone, and brings it back if it succeeds and had missed no write** | Built (`replication/held_back.py`). Copies already say how far they have got, so no message changed. |
+| **The standby keeps the text in memory alone, and brings it back if it succeeds and had missed no write** | Built. Copies already say how far they have got, so no message changed. |
 
 - Standbys learn the ages of unfinished replies by id and rank, with the same question as before. A successor then knows them by id, so it also spares them from an erasure that it hears of later.
 - "Missed no write" is the takeover's own rule, applied to the record that the standby last followed (`Inheritance.missed_nothing`). I first used the takeover's verdict itself. But a real outage of etcd breaks connections, so the next primary nearly always comes by a recovery, which has no such verdict.
@@ -101,30 +105,19 @@ A server that is starting reads one batch for each read, or none if the read bro
 
 ## What is left
 
-An unfinished reply is taken if its primary dies within half a second of a resume. A tester of saved state saw a lone reply taken in 3 rounds of 18, and the simulator shows this cause. A resume changes the rank, and the standby has not yet asked for the age under the new one.
-It cannot carry the age over by itself, since a merge with an earlier text changes the rank too. The write would have to bring the age. A test of that is expected to fail.
+A reply is spared if a server that has it can learn both ages in time, and they are further apart than its clocks can err. It is taken in three cases, and in each the server cannot tell its history from one in which the reply came first.
 
-A server that starts without many hundreds of the store's erasures passes them on with no age. If a cell that is still cut off hears of them that way, it takes their later replies. A test of that is expected to fail.
+| Case | One history | The other, which leaves the same bytes and messages |
+| --- | --- | --- |
+| **No machine that knew the reply's stopwatch has stayed on and in reach,** as after a power cut | The erasure is 60 s old. The reply began 10 s before the cut, which lasted 20 s. | The erasure is 60 s old. The reply began 10 s before the cut, which lasted 100 s. |
+| **Nobody in reach has timed the erasure since the reply.** It came from SQLite, or etcd has restarted or changed its leader, or the calls go on failing. | The erasure was made a minute ago, and etcd started 5 s ago. The reply is 30 s old. | The erasure was made 10 s ago, and the rest is the same. |
+| **They are too close:** the reply came within about a second, and a tenth of the erasure's age | The reply came just after it, and the clocks agree | The reply came just before it, and the station's clock is slow |
 
-One failed call for an age takes the later replies too, since it reads as no age and is not made again. A tester saw that when a healing link dropped again for half a second. A test of that is expected to fail. A retry within the time that ages are given should mend it, but was not tried.
+The second history of each row must lose the reply, so the first does too. Waiting for a server that is out of reach has no end, and erased text must go within about a minute.
+Only dates tell those histories apart, and a wrong one would keep erased text. Refusing new replies while the store is out of reach would also do, and breaks the promise to ride that out.
 
-Reading the ages also delays a failover that comes meanwhile. With 2,000 erasures and etcd 50 ms away, on a busy machine, one took 12.3 to 12.7 s, where it had taken 5.1 to 6.7 s with no ages read. Cold starts with 800 erasures, 100 ms from etcd, took 9 to 19 s against 6 to 9 s.
-
-An unfinished reply is still taken if its successor had missed a write, had restarted, or is in doubt of a second server. No argument shows that these cannot be mended: another standby may hold the whole text in memory, and could be asked for it.
-The promises [assume](../../docs/promises.md#what-is-assumed) that an erased name waits for `erase` to exit with 0, which rules out every case on this page.
-
-## Where no fix is possible
-
-The erasure must win where no running process knows both ages.
-
-- **Every process that knew the session's age has ended.** That is a power cut, or the primary's death before a standby has found the store gone and asked. A reply before the erasure and a long outage then leave the same bytes as a reply after it and a short one.
-- **The erasure has no age,** since it came from SQLite, or etcd has lost its lease or begun it again. An erasure of a minute ago then reads as one of a second ago.
-
-Only dates tell those histories apart, or a phone's word for how long it waited. A wrong one would keep erased text, which cannot be undone, whereas the rider can ask again.
-No wait brings the missing age. Refusing new replies while the store is out of reach would do, and breaks the promise to ride that out.
-
-A copy that has been handed to another cell is never spared, so a rider whose move is under way at that moment must ask again too, and the old cell no longer leads to a reply that was spared.
+A reply that quotes an earlier one, or repeats text from a gateway's memory, counts as old as that text. On a system other than Linux, a restart of a process counts as a loss of power.
 
 A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. If it hears of an erasure before its date is put right, it can spare one that began just before the freeze.
 
-The test of a power cut is expected to fail.
+`tests/replication/test_births.py` tests the stopwatches. In `tests/sim/test_later_replies.py`, the test of a power cut is expected to fail.

@@ -22,6 +22,9 @@ class Clock(Protocol):
     def date(self) -> float:
         """Seconds since 1970. It may be wrong, and may jump."""
 
+    def boot(self) -> tuple[str, float]:
+        """A name for this boot of the machine, and the `time` at which it began. The name is empty if unknown."""
+
     def cpu_s(self) -> float:
         """Seconds for which this process has computed."""
 
@@ -205,7 +208,7 @@ class RecordsAndErasures(Records, Protocol):
     ) -> None: ...
 
     def read_ages(self, erasures: list[bytes], done: Callable[[dict[bytes, float]], object]) -> None:
-        """The seconds since each was recorded, at least. Any that the store cannot tell are left out, or are 0."""
+        """The seconds since each was recorded, at least: 0 if the store cannot tell, and none if its call failed."""
 
     def write_erasures(
         self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]

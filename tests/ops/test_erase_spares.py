@@ -12,8 +12,10 @@ from draftcell.records.sqlite import SqliteStore
 pytestmark = pytest.mark.cluster
 
 
-@pytest.mark.parametrize("workers", [{}, {"a": 3}])
-def test_the_command_tells_servers_how_old_an_unfinished_erasure_is(tmp_path, monkeypatch, workers):
+@pytest.mark.parametrize(
+    ("workers", "restarts"), [({}, ""), ({"a": 3}, ""), ({}, "abc")], ids=["plain", "a hub", "all have restarted"]
+)
+def test_the_command_tells_servers_how_old_an_unfinished_erasure_is(tmp_path, monkeypatch, workers, restarts):
     async def an_hour(store, erasure):
         return 3600.0
 
@@ -24,6 +26,11 @@ def test_the_command_tells_servers_how_old_an_unfinished_erasure_is(tmp_path, mo
 
     with real_fleet(tmp_path, workers=workers) as fleet:
         asyncio.run(first_tokens(fleet, Request("<later>", 1, 20)))
+        for name in restarts:
+            fleet.kill(name)
+        for name in restarts:
+            fleet.start(name)
+        fleet.opened()
         with monkeypatch.context() as earlier_run:  # which reached only a store that the servers have yet to read
             earlier_run.setattr(SqliteStore, "age_s", an_hour)
             earlier_run.setattr("draftcell.cli.erase.writes", lambda *_: iter(()))

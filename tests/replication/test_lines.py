@@ -79,7 +79,8 @@ def test_the_collector_may_free_an_archived_session_in_the_middle_of_an_expiry()
 
     table, armed = Table(), False
     seats = [table.open(Collecting(b"id"), piece(1).head)]
-    table.release(seats[0], seats[0].version)
+    seats[0].archived = seats[0].version
+    table.release(seats[0], seats[0].archived)
     armed = True
     table.meet({table.line: (9, 5)})
     assert table.get(b"id") is None

@@ -1,15 +1,15 @@
 """An erasure that a cell hears of late spares the replies that provably began after it."""
 
-from types import SimpleNamespace
+from collections import Counter
 
 import pytest
 from sim.test_erasures_spread import put, some
 from sim.test_expiry_by_line import QUIET, holders
 from simulated import LONG, Probe, running, stored, target
 
+from draftcell.cell.cell import Cell
 from draftcell.lab.sim.records import RecordClient
 from draftcell.protocol import phone as wire
-from draftcell.sessions.births import KnownBirths
 from draftcell.sessions.erasures import Erasures, owner, unpack
 
 ERASURE = owner("probe") + bytes(8)
@@ -139,7 +139,7 @@ def test_an_earlier_reply_gains_nothing_from_meeting_a_later_one_to_the_same_req
     assert not any(each.node.copies[cell].table.get(name) for each in sim.machines.values())
 
 
-def test_a_stale_standby_does_not_spare_the_start_of_a_reply():
+def test_the_start_of_a_reply_that_only_a_stale_standby_could_spare_is_not_served_as_the_whole():
     sim, heal = erased_during_a_cut()
     sim.watch.erased.add((probe := Probe(sim)).ask(request := wire.Request(LONG.prompt, LONG.seed, 100)))
     sim.run_for(2)
@@ -150,7 +150,8 @@ def test_a_stale_standby_does_not_spare_the_start_of_a_reply():
     for repair in heal, wake, rejoin:
         repair()
         sim.run_for(12)
-    assert stored(sim, request) in (None, probe.tokens())
+    (again := Probe(sim)).send(wire.Resume(1, wire.session_id("probe", request), len(probe.tokens())))
+    assert again.wait_for(wire.Error) and again.tokens() == []
 
 
 def test_an_erasures_age_is_cut_once_however_many_servers_have_passed_it_on():
@@ -161,15 +162,8 @@ def test_an_erasures_age_is_cut_once_however_many_servers_have_passed_it_on():
     assert erasures.older_than(ERASURE, 89, now) and not erasures.older_than(ERASURE, 91, now)
 
 
-def test_an_answer_that_lay_in_a_socket_makes_no_session_younger():
-    births = KnownBirths(clock := SimpleNamespace(time=lambda: 100.0, date=lambda: 0.0))
-    asked, clock.time = births.now(), lambda: 160.0
-    births.begin(b"session", 9.0, asked)
-    assert births.age_s(b"session") == 70
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
-def test_a_later_reply_is_spared_although_every_server_has_restarted():
+def test_a_later_reply_is_spared_although_every_server_has_lost_power():
     sim, heal = erased_during_a_cut()
     sim.watch.erased.add(reply(sim, wire.Ask(1, LATER)).all(wire.Admit)[0].session)
     sim.faults.inject("power_cut")()
@@ -240,7 +234,7 @@ def test_an_unfinished_later_reply_goes_on_although_its_primary_has_died(outage,
 
 @OUTAGES
 @pytest.mark.parametrize("others_restart", [False, True])
-def test_a_successor_that_missed_a_write_does_not_spare_the_start_of_a_reply(outage, others_restart):
+def test_a_later_reply_is_spared_whole_although_its_successor_had_missed_a_write(outage, others_restart):
     sim, heal = erased_during_an_outage(outage)
     sim.watch.erased.add((probe := Probe(sim)).ask(LONG))
     sim.run_for(2)
@@ -258,7 +252,7 @@ def test_a_successor_that_missed_a_write_does_not_spare_the_start_of_a_reply(out
     sim.run_until(lambda: sim.record(0).epoch > 1 and sim.serving(), 10, "a successor")
     assert sim.primary().name == "s1"
     sim.run_for(2)
-    assert stored(sim, LONG) is None
+    assert stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
 
 
 def test_a_successor_that_hears_of_the_erasure_only_later_spares_the_reply_too():
@@ -292,16 +286,6 @@ def test_a_later_reply_that_moved_away_and_back_stays():
     assert probe.tokens() and stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
 
 
-def test_a_primary_that_may_have_been_replaced_does_not_spare_the_start_of_a_reply():
-    sim = running(QUIET, servers=4, for_s=4)
-    old, name = sim.primary(), Probe(sim).ask(LONG)
-    sim.watch.erased.add(name)
-    sim.faults.inject("partition", old), sim.faults.cut_from_records(old)
-    sim.run_for(0.5)
-    old.node.records.take(ERASURE, {ERASURE: 20.0})
-    assert old.node.copies[0].table.get(name) is None
-
-
 @pytest.mark.parametrize("cut_for_s", [0.1, 0.5])
 def test_a_primary_that_hears_of_an_erasure_just_after_a_cut_leaves_no_short_copy(cut_for_s):
     sim = running(QUIET, servers=4, for_s=4)
@@ -321,8 +305,7 @@ def test_a_primary_that_hears_of_an_erasure_just_after_a_cut_leaves_no_short_cop
     for repair in repairs:
         repair()
     sim.run_for(15)
-    kept = stored(sim, LONG)
-    assert kept is None or len(kept) >= len(probe.tokens())
+    assert stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
 
 
 def erase_others_too(sim, count):
@@ -342,10 +325,7 @@ def test_a_later_reply_is_spared_however_many_erasures_the_cut_hid(others):
     assert stored(sim, LATER) == shown and len(holders(sim, LATER)) >= 3
 
 
-UNDATED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
-
-
-@pytest.mark.parametrize("others", [500, pytest.param(3000, marks=UNDATED)])
+@pytest.mark.parametrize("others", [500, 3000])
 def test_a_later_reply_is_spared_although_a_restarted_server_hears_of_many_erasures_first(others):
     sim, heal = erased_during_a_cut()
     erase_others_too(sim, others)
@@ -369,20 +349,122 @@ def test_a_server_that_starts_without_very_many_erasures_reads_none_of_their_age
     assert len(sim.primary().node.erasures) == 5000 and asked == []
 
 
-@pytest.mark.parametrize("resumed_s_before", [2, pytest.param(0.05, marks=UNDATED)])
-def test_a_later_reply_is_spared_although_its_primary_dies_after_a_resume(resumed_s_before):
+def test_a_server_reads_only_the_ages_that_it_needs_of_many_erasures(monkeypatch):
+    (sim, heal), read_ages, asked = erased_during_a_cut(), RecordClient.read_ages, set()
+
+    def noting(client, erasures, done):
+        asked.update(erasures)
+        read_ages(client, erasures, done)
+
+    monkeypatch.setattr(RecordClient, "read_ages", noting)
+    erase_others_too(sim, 3000)
+    heal()
+    sim.run_for(15)
+    assert len(sim.primary().node.erasures) == 3001 and asked == {ERASURE}
+
+
+def test_an_age_is_found_for_a_server_that_is_two_links_from_the_store():
+    sim, heal = erased_during_a_cut()
+    erase_others_too(sim, 3000)
+    shown = reply(sim, wire.Ask(1, LATER)).tokens()
+    for name in "s1", "s2":  # so that these two need no age themselves
+        sim.faults.inject("wipe", sim.machines[name])()
+    sim.faults.cut([pair for name in ("s0", "s3") for pair in ((name, "s1"), ("s1", name))])
+    for name in sim.machines.keys() - {"s1"}:
+        sim.store.cut_off(name)
+    heal()
+    sim.run_for(15)
+    assert len(sim.machines["s0"].node.erasures) == 3001
+    assert sim.machines["s0"].node.copies[0].table.get(wire.session_id("probe", LATER)).tokens.tolist() == shown
+
+
+def test_nothing_from_a_server_is_heeded_while_its_erasure_waits_for_an_age(monkeypatch):
+    sim, _ = erased_during_a_cut()
+    standby, known, receive = sim.machines["s1"].node, [], Cell.receive
+
+    def noting(cell, sender, message):
+        if cell is standby.cells[0] and sender.name == "s0":
+            known.append(ERASURE in standby.erasures)
+        receive(cell, sender, message)
+
+    sim.call(sim.primary(), lambda: sim.primary().node.erasures.add(ERASURE))
+    sim.run_for(0.01)  # for what was sent before
+    monkeypatch.setattr(Cell, "receive", noting)
+    sim.run_for(0.5)
+    assert known == []
+    sim.run_for(1)
+    assert known and all(known) and not standby.copies[0].table.get(wire.session_id("probe", EARLIER))
+
+
+@pytest.mark.parametrize("failures", [2, 1000])
+def test_a_failed_call_for_an_age_is_made_again_but_cannot_hold_the_erasure_up_for_good(failures, monkeypatch):
+    (sim, heal), read_ages, calls = erased_during_a_cut(), RecordClient.read_ages, Counter()
+
+    def failing(client, erasures, done):
+        calls[client] += 1
+        read_ages(client, erasures, done if calls[client] > failures else lambda ages_s: done({}))
+
+    sim.watch.erased.add(reply(sim, wire.Ask(1, LATER)).all(wire.Admit)[0].session)
+    monkeypatch.setattr(RecordClient, "read_ages", failing)
+    heal()
+    sim.run_for(15)
+    assert holders(sim, EARLIER) == []
+    assert bool(holders(sim, LATER)) == (failures == 2)
+
+
+def test_a_server_that_timed_an_erasure_makes_up_for_a_store_that_has_restarted():
+    sim, heal = erased_during_a_cut()
+    shown, other = reply(sim, wire.Ask(1, LATER)).tokens(), sim.machines["s3"]
+    sim.store.leases[ERASURE] = sim.world.now
+    for name in "s1", "s2", "s3":
+        sim.store.cut_off(name)
+    heal()
+    sim.run_until(lambda: not sim.machines["s0"].node.records.failing, 15, "the store's return", step_s=0.001)
+    sim.run_for(0.2)
+    sim.call(other, lambda: other.node.records.take(ERASURE, {ERASURE: 25.0}))
+    sim.run_for(15)
+    assert stored(sim, LATER) == shown
+
+
+@pytest.mark.parametrize("dies_after_s", [2, 0.05])
+@pytest.mark.parametrize("resumes", [False, True])
+def test_a_later_reply_is_spared_although_its_primary_dies_just_after_a_request(resumes, dies_after_s):
     sim, heal = erased_during_an_outage("cut")
     sim.watch.erased.add((first := Probe(sim)).ask(LONG))
-    sim.run_for(2)
-    births = sim.machines["s1"].node.copies[0].births
-    sim.watch.erased.add(Probe(sim, name="another").ask(LONG))
-    _, known = births.after(0)
-    sim.run_until(lambda: births.after(0)[1] > known, 2, "the successor to ask for ages", step_s=0.001)
-    first.link.close()
-    Probe(sim).resume(LONG, len(first.tokens()))
-    sim.run_for(resumed_s_before)
+    if resumes:
+        sim.run_for(2)
+        first.link.close()
+        Probe(sim).resume(LONG, len(first.tokens()))
+    sim.run_for(dies_after_s)
     sim.faults.inject("kill")
     heal()
     sim.run_until(lambda: sim.record(0).epoch > 1 and sim.serving(), 5, "a successor")
     sim.run_for(2)
     assert stored(sim, LONG) is not None
+
+
+def test_a_later_reply_is_spared_although_its_primary_and_a_standby_are_lost():
+    sim, heal = erased_during_an_outage("cut")
+    sim.watch.erased.add((probe := Probe(sim)).ask(LONG))
+    sim.run_for(2)
+    sim.faults.inject_into("kill", [sim.machines["s0"], sim.machines["s1"]])()
+    heal()
+    sim.run_for(8)
+    assert stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
+
+
+@pytest.mark.parametrize("hears_first", [0, 1])
+@pytest.mark.parametrize("after_s", [0.0, 0.002, 0.004, 0.008, 0.016, 0.032])
+def test_a_later_reply_is_spared_in_the_middle_of_a_move(hears_first, after_s):
+    sim = running(QUIET, QUIET | {"cell": 1}, servers=4, for_s=4)
+    sim.store.cut_off(None)
+    sim.watch.erased.add((first := Probe(sim)).ask(LONG))
+    sim.run_for(1)
+    probe, hearer = Probe(sim, cell=1), sim.primary(hears_first)
+    probe.wait_for(wire.Status)
+    probe.send(wire.Resume(1, wire.session_id("probe", LONG), 0, from_cell=0))
+    sim.run_for(after_s)
+    sim.call(hearer, lambda: hearer.node.records.take(ERASURE, {ERASURE: 20.0}))
+    sim.run_for(2)
+    assert probe.all(wire.Error) == []
+    assert len(probe.tokens()) > len(first.tokens()) and probe.tokens() == target(LONG)[: len(probe.tokens())]

@@ -72,14 +72,13 @@ def test_etcd_tells_the_ages_of_several_batches_of_erasures(tmp_path, monkeypatc
                 await records.start_age(erasure)
             await asyncio.sleep(2.1)
             ages_s = await ages_from(connect().records, erasures)
-            assert list(ages_s) == erasures and min(ages_s.values()) >= 1
+            assert set(ages_s) == set(erasures) and min(ages_s.values()) >= 1
 
     monkeypatch.setattr(record_client, "AGES_READ_FOR_S", 60.0)
     uvloop.run(run())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
-def test_an_age_is_asked_for_again_if_the_first_call_fails(tmp_path, monkeypatch):
+def test_a_failed_call_for_an_age_is_told_from_an_erasure_that_has_none(tmp_path, monkeypatch):
     post, failures = EtcdMember._post, [ConnectionResetError()]
 
     async def failing_once(member, path, *arguments):
@@ -92,9 +91,12 @@ def test_an_age_is_asked_for_again_if_the_first_call_fails(tmp_path, monkeypatch
             await records.start_age(erasure := in_part(7, 1))
             await asyncio.sleep(2.1)
             monkeypatch.setattr(EtcdMember, "_post", failing_once)
-            return (await ages_from(connect().records, [erasure]))[erasure]
+            client, ageless = connect().records, in_part(8, 1)
+            assert await ages_from(client, [erasure]) == {}
+            ages_s = await ages_from(client, [erasure, ageless])
+            assert ages_s[erasure] >= 1 and ages_s[ageless] == 0
 
-    assert uvloop.run(run()) >= 1
+    uvloop.run(run())
 
 
 def test_a_slow_store_is_asked_for_one_batch_of_ages_and_holds_the_erasures_up_no_longer(monkeypatch):

@@ -149,7 +149,8 @@ class Departures:
             answer.piece = None  # it may have been erased meanwhile
         elif answer.piece is not None:
             answer.host = service.scheduler.placement.checker(session.id, context.me.name, self._resources.fleet.lend)
-            answer.age_s = age_s if (age_s := context.copy.births.age_s(session.id)) < inf else None
+            age_s = context.copy.births.age_s(answer.piece.born)
+            answer.age_s = age_s if age_s < inf else None
             own = [context.me.name] * (session.engine == self._resources.prefill.engine)
             answer.verifiers = [*own, *(helper.name for helper in service.engines.verifiers(session.engine))][:NAMED]
         if fetch.detour and fetch.asker not in ("", sender):

@@ -11,6 +11,7 @@ from draftcell import __version__
 from draftcell.cell.cell import Cell
 from draftcell.cell.editions import EditionLinks
 from draftcell.cell.erasures.ages import AgeExchange
+from draftcell.cell.erasures.dating import Dating
 from draftcell.cell.erasures.kept import KeptErasures
 from draftcell.cell.erasures.links import ErasureLinks
 from draftcell.cell.erasures.store import ErasureStore
@@ -64,7 +65,8 @@ from draftcell.sessions.session import Session
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 from draftcell.verifier.shared import SharedVerifier, SliceRunner
 
-ROUTINE = {peer.Write, peer.Beat, peer.Confirm, Borrow, Lent, Warm, Stock, Prefilled}  # any other brings a quick tick
+# Any other message brings a quick tick.
+ROUTINE = {peer.Write, peer.Beat, peer.Confirm, Borrow, Lent, Warm, Stock, Prefilled, AskAges, Ages}
 
 
 class Node:
@@ -95,16 +97,17 @@ class Node:
         self._clock = clock
         self._stopped = self._emptied = False
         self.erasures = KeptErasures(erasure_file)
-        self.records = ErasureStore(self.erasures, records, clock, start)
         self._former = former or FormerCandidates()
         self._earlier: dict[int, Lasting] = {}  # kept while a cell is out of the fleet file, which is no break
         self.copies = StoredCopies(disk, clock, fleet.retention_s, self.erasures)
+        self.records = ErasureStore(self.erasures, self.copies, records, clock, start)
         self.erasures.listeners.append(self._erase)
         greeting = Greeting(VERSION, self.me, verifier.fingerprint, release=__version__)
         greeting.workers, greeting.worker = worker
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
-        self._erasure_links = ErasureLinks(self.erasures, self._peers)
         self._ages = AgeExchange(self.me, self.copies, self.records, self._send)
+        self.dating = Dating(self.erasures, self.copies, self.records, self._peers)
+        self._erasure_links = ErasureLinks(self.erasures, self._peers, self.dating, self._ages)
         self.editions = EditionLinks(self._peers)
         self._removals = Removals(name, self.copies, self._peers)
         self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
@@ -347,9 +350,14 @@ class Node:
         names = owners(new)
         self._pulse.rouse()
         for number, copy in self.copies.items():
-            if service := (cell := self.cells.get(number)) and cell.service:
-                service.session_manager.erasing(names, self._clock.time())
-            self.copies.erased += len(copy.erase(names)) * bool(service)
+            later = copy.table.name_erasures(names)
+            service = self.cells[number].service if number in self.cells else None
+            if service is None:
+                copy.erase(names, later)
+            else:
+                service.session_manager.erasing(self._clock.time())
+                self.copies.erased += len(copy.erase(names, later))
+                service.session_manager.spared(later)
         self.logbook.erase(names)  # last, since stopping a reply closes its record
 
     # From the pulse.
@@ -373,6 +381,7 @@ class Node:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         self._peers.tick(now, elapsed_s)
+        self.dating.tick(now)
         self._erasure_links.tick(now)
         self.records.tick(now)
         self._ages.tick(now)

@@ -7,6 +7,7 @@ import secrets
 import sys
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -115,7 +116,9 @@ async def _record(fleet: Fleet, packed: bytes) -> tuple[str, float]:
                 if not await store.write_erasures(write):  # another erasure came first
                     await asyncio.sleep(random.uniform(0, RETRY_S / 5))
             await store.start_age(packed)
-            return "", CLOCK_RATE * await store.age_s(packed)
+            with suppress(StoreError):  # it is recorded all the same
+                return "", CLOCK_RATE * await store.age_s(packed)
+            return "", 0.0
     except (StoreError, UserError, TimeoutError) as error:
         return str(error) or "no answer in time", 0.0
 

@@ -18,6 +18,7 @@ from draftcell.protocol.ranges import Amount, Dated, Hash, Line, Second, Seconds
 
 STALLED_S = 1.0  # of a disk, after which its server gives its copy without syncing
 NO_PROCESS = 0  # a start that names a disk and no running process
+UNKNOWN_BIRTH = 0  # so any erasure that the session does not name takes it
 OPERATOR = ""  # which no phone can be named. Its sessions are a cell's notices (`engine.seating.board`).
 
 # Each line's clock and mark, and then the `Retention` that the mark was made under, if any (`sessions.lines`)
@@ -176,6 +177,7 @@ class Piece(Struct, array_like=True, gc=False):
     engine: EngineId = NOBODY
     moves: Count = 0  # how often a cell has taken the reply from another
     left: Departure | None = None  # so this copy may be only the start of the reply
+    born: Stamp = UNKNOWN_BIRTH  # none of this copy's text is older (`sessions.births`)
 
 
 class Version(Struct, array_like=True, frozen=True, gc=False):

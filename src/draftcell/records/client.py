@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -82,17 +82,21 @@ class CellRecords:
     def read_ages(self, erasures: list[bytes], done: Callable[[dict[bytes, float]], object]) -> None:
         """In batches, and for a limited time, since the erasures take effect only afterwards."""
 
+        ages_s: dict[bytes, float] = {}
+
+        async def read_one(erasure: bytes) -> None:
+            with suppress(StoreError):
+                ages_s[erasure] = await self._store.age_s(erasure)
+
         async def ask() -> dict[bytes, float]:
-            ages_s: dict[bytes, float] = {}
             until = self._loop.time() + AGES_READ_FOR_S
             for first in range(0, len(erasures), AGES_AT_ONCE):
-                batch = erasures[first : first + AGES_AT_ONCE]
-                ages_s.update(zip(batch, await asyncio.gather(*map(self._store.age_s, batch)), strict=True))
+                await asyncio.gather(*map(read_one, erasures[first : first + AGES_AT_ONCE]))
                 if self._loop.time() >= until:
                     break
             return ages_s
 
-        self._start(self._erasing, ask, done, lambda reason: done({}))
+        self._start(self._erasing, ask, done, lambda reason: done(ages_s))
 
     def write_erasures(
         self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]

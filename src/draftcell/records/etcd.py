@@ -6,6 +6,7 @@ import re
 from base64 import b64encode
 from binascii import unhexlify
 from collections.abc import Mapping
+from contextlib import suppress
 from hashlib import blake2b
 from math import inf
 from pathlib import Path
@@ -174,7 +175,8 @@ class EtcdStore(Store):
 
     async def start_age(self, erasure: bytes) -> None:
         """By a lease that holds no key. A new leader or a restore starts it again, which only makes it seem younger."""
-        await self._lease("grant", erasure, TTL=AGE_COUNTED_S)
+        with suppress(StoreError):  # an earlier run may have granted it
+            await self._lease("grant", erasure, TTL=AGE_COUNTED_S)
 
     async def age_s(self, erasure: bytes) -> float:
         lease = await self._lease("timetolive", erasure)

@@ -156,12 +156,12 @@ class EtcdMember:
                 self._asked_at = -inf
 
     async def lease(self, call: str, body: Mapping[str, object]) -> Lease:
-        """An empty one if anything goes wrong. It follows a transaction, which has logged in."""
+        """It follows a transaction, which has logged in."""
         try:
             data, _ = await self._post(f"lease/{call}", body, TRY_FOR_S, self._token)
             return msgspec.json.decode(data, type=Lease, strict=False)
-        except (*FAILURES, StoreError, msgspec.MsgspecError):
-            return Lease()
+        except (*FAILURES, msgspec.MsgspecError) as error:
+            raise StoreError("it gave no answer about a lease") from error
 
     async def has_revision(self, key: str, revision: int) -> bool:
         """False if that was compacted, or if anything goes wrong. It follows a transaction, which has logged in."""

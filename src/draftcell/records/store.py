@@ -67,7 +67,7 @@ class Store(Protocol):
         """Count its age from now, if the store can."""
 
     async def age_s(self, erasure: bytes) -> float:
-        """At least."""
+        """At least. It is 0 if the store cannot tell, and raises StoreError if the call fails."""
 
     async def growth(self) -> str:
         """What to tell an operator, if old values are piling up in it."""

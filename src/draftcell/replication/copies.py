@@ -1,9 +1,10 @@
 """All of a server's copies, including those of cells that have left its fleet file."""
 
 from draftcell.ports import Clock, Disk, Stored
+from draftcell.protocol.peer import UNKNOWN_BIRTH
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.timing import AUDIT_S
-from draftcell.sessions.erasures import Erasures
+from draftcell.sessions.erasures import OWNER_BYTES, Erasures, owners, owners_of
 
 
 class StoredCopies(dict[int, SessionLog]):
@@ -26,6 +27,17 @@ class StoredCopies(dict[int, SessionLog]):
     def __missing__(self, cell: int) -> SessionLog:
         self[cell] = SessionLog(cell, self._disk, self._clock, Stored([]), self._retention_s, self._erasures)
         return self[cell]
+
+    def at_stake(self, erasures: list[bytes]) -> list[bytes]:
+        """Those of these new erasures whose age may decide whether they take a session here."""
+        if not erasures:
+            return []
+        names, found = owners(b"".join(erasures)), set[bytes]()
+        for copy in self.values():
+            for session in copy.table.erasable_by(names):
+                if session.born != UNKNOWN_BIRTH:
+                    found.update(owners_of(session.head.phone, session.head.request.user))
+        return [erasure for erasure in erasures if erasure[:OWNER_BYTES] in found]
 
     def tick(self, now: float, retention_s: int) -> None:
         self._retention_s = retention_s

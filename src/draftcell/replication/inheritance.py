@@ -46,9 +46,7 @@ class Inheritance:
         self._vouchers = vouchers(record, context.me.name)
         self._vouched = self._listed and self._vouchers is None
         self._merged: set[str] = set()
-        self._whole: set[Member] = set()  # of those, the processes that could vouch if a record listed them
         copy = context.copy
-        self._followed = context.cover.read(copy.record) if copy.record else None  # until this claim
         self._furthest = copy.progress if copy.whole else (0, 0)  # of the copies that are left
         self._dropped: dict[str, Removal] = {context.me.name: copy.removed} if copy.removed else {}
         self._stamps = copy.table.stamps()  # as the copies had them, since two that meet may take a new one
@@ -63,28 +61,10 @@ class Inheritance:
         unmerged = [member.name for member in self._record.backers if member.name not in self._merged]
         return unmerged if self._listed and not (self._vouched or self.complete) else []
 
-    def missed_nothing(self, missing: tuple[str, ...]) -> bool:
-        """Whether this copy had every write of the last primary by itself. Ask as soon as it is complete.
-
-        No other copy may have got further. A restarted server can understate how far it got, so one of those that say
-        so must be a process that could vouch for a takeover. Only that primary may be `missing`, as no ack rests on it
-        alone.
-        """
-        last, me, copy = self._followed, self._context.me, self._context.copy
-        if last is None or me not in last.standbys or copy.in_step_epoch != last.epoch:
-            return False
-        if last.unmerged or missing not in ((), (last.primary.name,)):
-            return False
-        if copy.progress < self._furthest:
-            return False
-        needed = vouchers(last, me.name)
-        return needed is None or not self._whole.isdisjoint(needed)
-
     def merged(self, member: Member, theirs: Holdings) -> None:
         self._merged.add(member.name)
         self._stamps.update(theirs.stamps)
         if theirs.whole and not theirs.barred:
-            self._whole.add(member)
             self._vouched |= self._listed and member in (self._vouchers or ())
         if theirs.removed:
             self._dropped.setdefault(member.name, theirs.removed)

@@ -99,7 +99,6 @@ class Primary:
         self._skipped: list[str] = []
         self._barred: Collection[Member] = ()  # by the newest released write
         self._on_site = claim.on_site
-        self._returning: list[Piece] = []  # see `HeldBack`
         self._unadmitted_at: float | None = None  # when a restarted server that has no stand-in caught up
         self.in_sync.muster(now, [record], [])
         for name in claim.absent:
@@ -118,7 +117,6 @@ class Primary:
         """The service may have changed sessions since its last write. A standby's disk must have all that it holds."""
         self.membership.close()
         self._held.clear()
-        self._copy.births.end_term()
         self._copy.save([session.piece(0) for session in self.table.touched_since(self.table.clock - 1)])
 
     @property
@@ -210,7 +208,6 @@ class Primary:
         now = self._wrote_at = self._spoke_at = self._context.clock.time()
         record = self._copy.record = self.membership.record
         barred = self._to_bar()
-        self._copy.births.written(pieces)
         self._streams.write(pieces, record, self._deaf(now), barred, now)
         written = self._copy.save(pieces)
         if release is not None and (piece := self._copy.unsaved(pieces)):
@@ -416,7 +413,6 @@ class Primary:
         return True
 
     def adopted(self, adopted: Adopted) -> None:
-        self._copy.births.merged(adopted.pieces)
         self.write(adopted.pieces)
         self.occupant.adopted(adopted, self._context.clock.time())
 
@@ -433,7 +429,6 @@ class Primary:
         """No follower is told that it has everything until this copy itself does."""
         missing = self.census.left_out
         counted = not self._inheritance.complete and self.census.taken_at >= self._inheritance.began_at
-        was_complete = self._inheritance.complete
         complete = self._inheritance.review(self.membership.read_back, self.census.taken_at, missing)
         if counted:
             if set(missing) - set(self.doubt.missing):
@@ -444,28 +439,10 @@ class Primary:
             self.doubt.void_waits()
             if self._on_site:
                 self.membership.amend(replace(self.membership.record, found=self.doubt.found))
-        if complete and not was_complete:
-            self._inherit_later_replies()
         if complete:
             self.doubt.drop_short()
         if complete and self.doubt.recorded and self._streams.promote(self._context.clock.time()):
             self.write([])
-
-    def _inherit_later_replies(self) -> None:
-        """Take over the last primary's part in sparing the replies that began after an erasure (`sessions.births`)."""
-        copy = self._copy
-        copy.births.inherit(self.table.sessions.values())
-        held_back = copy.held_back.take(copy.progress)
-        if self._inheritance.missed_nothing(self.doubt.missing):
-            self._returning = held_back
-
-    def _bring_back(self) -> None:
-        """Call at the term's first release, which is before any phone is answered.
-
-        That release proves that no successor has gone on with those replies, and any later one has the erasure.
-        """
-        pieces, self._returning = self._returning, []
-        self._streams.spread(Adopted(list(filter(self.table.bring_back, pieces)), []))
 
     def release(self) -> None:
         membership, followers, held = self.membership, self.in_sync.followers, self._held
@@ -479,8 +456,6 @@ class Primary:
             self.released, self.fresh_at, _, release, _, self._barred = held.popleft()
             if release is not None:
                 release()
-        if self._returning and self.released:
-            self._bring_back()
 
     def _binding(self) -> list[Record]:
         """The records that acks must honour, with any `cover` that their standby has agreed to."""

@@ -7,7 +7,7 @@ done in small compactions, one at a time, so that no ack waits long behind one.
 
 import logging
 from collections import deque
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from functools import partial
 
 from msgspec import DecodeError
@@ -29,7 +29,6 @@ from draftcell.protocol.peer import (
     Witness,
     encode,
 )
-from draftcell.replication.held_back import HeldBack
 from draftcell.replication.log_format import Absent, Standing, decode
 from draftcell.replication.timing import AUDIT_S, LIVE_S
 from draftcell.sessions import lines, texts, waits
@@ -56,7 +55,6 @@ class SessionLog:
     ) -> None:
         self.births = KnownBirths(clock)
         self.table = Table(disk.archive(cell), erasures, self.births)
-        self.held_back = HeldBack(self.table, self.births)
         self.record: Record | None = None  # the newest that a primary has shown this server; its epoch is a fence
         self.whole = False  # it once completed a catch-up
         self.in_step_epoch = 0  # the last in which it held all that its primary did
@@ -170,15 +168,18 @@ class SessionLog:
             self._compact([])
         return bool(spared)
 
-    def erase(self, names: Collection[bytes]) -> list[Session]:
-        """An erasure of these owners has become known. Returns the sessions that go."""
+    def erase(self, names: Collection[bytes], later: Sequence[Session] = ()) -> list[Session]:
+        """An erasure of these owners has become known. Returns the sessions that go.
+
+        The `later` ones have just come to name it. The files lack that, so they go too, and are saved anew.
+        """
         gone, self._purge = self.table.erase(names), True
-        self._compact([], erased=gone)
-        if later := [each.piece(0) for each in gone if self.births.spare(self.table.erasures, each.head, each)]:
-            self.save(list(filter(self.table.merge, later)))  # they began after it, and so come back naming it
-        if self.births and not self.early:
-            self.held_back.add([each.piece(0) for each in gone if not each.finish], self.progress)
-        return [session for session in gone if session.id not in self.table.sessions]
+        self.table.take_out(later)
+        self._compact([], erased=[*gone, *later])
+        if later:
+            self.table.put_back(later)
+            self.save([session.piece(0) for session in later])
+        return gone
 
     def outlived(self, theirs: Witness, unneeded_s: float) -> bool:
         """Whether a cell that is served without this copy has expired all of it.
@@ -346,7 +347,7 @@ class SessionLog:
         self._begin_write()
         if scrub:
             self._scrub_write = self.written
-        more, written = rewriting or room_bytes <= 0, [(session, session.version) for session in resting]
+        more, written = rewriting or room_bytes <= 0, [(session, session.archived) for session in resting]
         self._disk.compact(self._cell, logged, compaction, partial(self._compacted, written, clear, more))
 
     def _archive_resting(self, room_bytes: int) -> tuple[list[Session], int]:
@@ -371,7 +372,7 @@ class SessionLog:
                 self._rewritten_bytes += _size_bytes(session)
         return pieces
 
-    def _compacted(self, written: list[tuple[Session, Version]], cleared: bool, more: bool) -> None:
+    def _compacted(self, written: list[tuple[Session, Version | None]], cleared: bool, more: bool) -> None:
         self._compactions -= 1
         self.table.archive.clearings -= cleared
         if not self._compactions and not self.table.archive.removing:

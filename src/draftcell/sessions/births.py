@@ -1,138 +1,125 @@
-"""When recent sessions began, so that an erasure which a server hears of late can spare those that came after it.
+"""When sessions began, so that an erasure which a server hears of late can spare those that came after it.
 
-That needs no calendar. A process knows a moment of its own after which a session began, and an erasure comes with how
-long ago it was made, at least. Another process gives a session's age only in answer to a question, and the asker counts
-back from when it asked. So no delay can make a session younger. Nothing is saved, since no clock outlasts a restart.
+The rule is the same for every copy, on any server: it outlives an erasure if it is younger (`KnownBirths.spare`).
 
-An id does not tell two replies to one request apart, or a whole copy from a stale one. So only the primary knows an age
-by id, and only until another copy is merged. Every other copy knows it by the hash of a finished text, and by the rank
-of an unfinished one. A rank does not show that a copy is whole, so only a successor can use it.
+That needs no calendar. A session is saved with its birth: a reading of the stopwatch of the machine that opened it. The
+servers of a cell tell each other how long ago each stopwatch showed some reading, so any of them can work out any
+session's age, even once that machine has gone. An erasure comes with how long ago it was made, at least.
+
+Every error makes a session older or an erasure younger, so none keeps erased text. What is known of the stopwatches is
+never saved, since no machine can tell for how long it was off.
 """
 
-from collections.abc import Iterable
-from itertools import takewhile
-from math import inf
+from math import floor, inf
 from typing import NamedTuple
 
 from draftcell.ports import Clock
-from draftcell.protocol.erasures import MOST_AGES, Moment
-from draftcell.protocol.limits import MAX_SEATS
-from draftcell.protocol.peer import Head, Piece, encode
+from draftcell.protocol.erasures import MOST_STOPWATCHES, Moment
+from draftcell.protocol.peer import UNKNOWN_BIRTH, Head, Piece
+from draftcell.sessions import lines
 from draftcell.sessions.erasures import CLOCK_RATE, Erasures
-from draftcell.sessions.session import Session, version_of
+from draftcell.sessions.session import Session
 
-MOST_BIRTHS = 200 * MAX_SEATS
+TICK_S = 0.1  # a birth is laid out like a stamp, with a stopwatch for its line and ticks for its seconds
+FIRST_TICK = lines.CLOSED // 4  # which leaves room for sessions that began before their stopwatch did
+LAP_S = FIRST_TICK * TICK_S  # ten months, after which a new stopwatch starts
+JUMP_S = 0.2  # between the steady clock and the date, beyond what their rates explain
 
 
-class Birth(NamedTuple):
-    at: float
-    date: float
-    number: int
+class Sighting(NamedTuple):
+    """A stopwatch reached that tick no earlier than this moment of ours."""
+
+    tick: int
+    moment: Moment
+    number: int  # counts this process's sightings, so that it can tell another only the new ones
 
 
 class KnownBirths:
-    """Owns what one process knows of that, for one cell."""
+    """Owns one process's stopwatch for one cell, and its latest sighting of each stopwatch."""
 
     def __init__(self, clock: Clock) -> None:
-        self._led: dict[bytes, Birth] = {}  # by id
-        self._texts: dict[bytes, Birth] = {}  # by `_text_key`, and in the order of their numbers
-        self._count = 0
         self._clock = clock
-
-    def __bool__(self) -> bool:
-        return bool(self._led or self._texts)
+        self._sightings: dict[int, Sighting] = {}
+        self._count = 0
+        self._read_at = self.now()
+        self._start_stopwatch(self._read_at)
 
     def now(self) -> Moment:
         return self._clock.time(), self._clock.date()
 
-    def begin(self, session: bytes, age_s: float, asked: Moment) -> None:
-        """For the primary. No text of its copy was older than that, at some time since it `asked`."""
-        self._led.pop(session, None)
-        if age_s < inf:
-            self._led[session] = self._birth(age_s, asked)
+    def birth(self, age_s: float = 0.0) -> int:
+        """For a session that is at most so old."""
+        elapsed_s = self.read_stopwatch()
+        if elapsed_s - age_s < -LAP_S:
+            return UNKNOWN_BIRTH
+        return lines.stamp_of(self._stopwatch, FIRST_TICK + floor((elapsed_s - age_s) / TICK_S))
 
-    def written(self, pieces: list[Piece]) -> None:
-        """By the primary."""
-        for piece in pieces:
-            if piece.finish:
-                self._share(piece.session, piece)
+    def age_s(self, birth: int) -> float:
+        """Of the session with that birth, at most."""
+        self.read_stopwatch()
+        sighting = self._sightings.get(lines.line_of(birth))
+        if sighting is None:
+            return inf
+        earlier_s = (sighting.tick - lines.second_of(birth)) * TICK_S
+        if earlier_s < 0:  # it is taken off, and that stopwatch may run faster than this one
+            earlier_s *= CLOCK_RATE
+        return max(self.since_s(sighting.moment) + earlier_s, 0.0)
 
-    def running(self, sessions: Iterable[Session]) -> None:
-        """Call before `after`, so that it gives the unfinished ones too. A cell that nobody asks pays nothing."""
-        for session in sessions:
-            if not session.finish:
-                self._share(session.id, session)
+    def since_s(self, moment: Moment) -> float:
+        """At most. The date counts too, since the steady clock stands still while a machine sleeps."""
+        return max(self._clock.time() - moment[0], self._clock.date() - moment[1])
 
-    def inherit(self, sessions: Iterable[Session]) -> None:
-        """For a new primary, once it has merged the other copies. It knows by id what it had heard of these texts."""
-        if not self._texts:
-            return
-        for session in sessions:
-            if birth := self._texts.get(_text_key(session)):
-                self._led[session.id] = birth
-
-    def merged(self, pieces: list[Piece]) -> None:
-        for piece in pieces:
-            self._led.pop(piece.session, None)
-
-    def end_term(self) -> None:
-        self._led.clear()
-
-    def age_s(self, session: bytes) -> float:
-        """Of the primary's copy, at most."""
-        return self._age_s(self._led.get(session))
-
-    def text_age_s(self, copy: Session | Piece) -> float:
-        """Of any server's copy, at most."""
-        return self._age_s(self._texts.get(_text_key(copy)))
-
-    def hear(self, ages_s: dict[bytes, float], asked: Moment) -> None:
-        """Take what `after` gave another process, at some time since this one `asked`."""
-        for key, age_s in ages_s.items():
-            self._texts.setdefault(key, self._birth(age_s, asked))
-
-    def after(self, count: int) -> tuple[dict[bytes, float], int]:
-        """The next texts' ages for one who has had that many, and how many it has then had."""
-        news = list(takewhile(lambda each: each[1].number > count, reversed(self._texts.items())))[::-1][:MOST_AGES]
-        return {key: self._age_s(birth) for key, birth in news}, news[-1][1].number if news else self._count
-
-    def forget(self, before: float) -> None:
-        def old(entry: tuple[bytes, Birth]) -> bool:
-            return entry[1].at < before or entry[1].number < self._count - MOST_BIRTHS
-
-        for births in self._led, self._texts:
-            for key, _ in list(takewhile(old, births.items())):
-                del births[key]
-
-    def spare(self, erasures: Erasures, head: Head, copy: Session | Piece, age_s: float = inf) -> bool:
+    def spare(self, erasures: Erasures, head: Head, copy: Session | Piece) -> bool:
         """If the session began after all of the erasures that this copy does not name, the copy now names them."""
-        if copy.finish:
-            age_s = min(age_s, self.text_age_s(copy))
-        now, unnamed = self._clock.time(), erasures.unnamed(head.phone, copy.named, head.request.user)
-        if not unnamed or copy.left or not all(erasures.older_than(erasure, age_s, now) for erasure in unnamed):
+        unnamed = erasures.unnamed(head.phone, copy.named, head.request.user)
+        age_s, now = self.age_s(copy.born), self._clock.time()
+        if not unnamed or not all(erasures.older_than(erasure, age_s, now) for erasure in unnamed):
             return False
         copy.named = erasures.named(head.phone, head.request.user)
         return True
 
-    def _share(self, name: bytes, copy: Session | Piece) -> None:
-        """Let other processes know the text's age, if this one knows it by id."""
-        birth = self._led.get(name)
-        if birth is not None and (key := _text_key(copy)) not in self._texts:
-            self._count += 1
-            self._texts[key] = birth._replace(number=self._count)
+    def after(self, count: int) -> tuple[dict[int, float], int]:
+        """The age of each reading that is news to one who has had that many sightings, and how many it has then had."""
+        self.read_stopwatch()
+        ages_s = {}
+        for stopwatch, sighting in self._sightings.items():
+            if sighting.number > count:
+                ages_s[lines.stamp_of(stopwatch, sighting.tick)] = self.since_s(sighting.moment)
+        return ages_s, self._count
 
-    def _birth(self, age_s: float, asked: Moment) -> Birth:
+    def hear(self, ages_s: dict[int, float], asked: Moment) -> None:
+        """Take what `after` gave another process. It counts back from the question, so no delay shortens an age."""
+        for reading, age_s in ages_s.items():
+            self._sight(lines.line_of(reading), lines.second_of(reading), (asked[0] - age_s, asked[1] - age_s))
+
+    def read_stopwatch(self) -> float:
+        """Its seconds. Call it often: once a machine has slept or a clock has jumped, a new stopwatch must start."""
+        now = self.now()
+        steady_s, date_s = now[0] - self._read_at[0], now[1] - self._read_at[1]
+        self._read_at = now
+        jumped = abs(date_s - steady_s) > JUMP_S + (1 - CLOCK_RATE) * steady_s
+        if jumped or now[0] - self._started_at >= LAP_S:
+            self._start_stopwatch(now)
+        elapsed_s = now[0] - self._started_at
+        ticks, since_tick_s = divmod(elapsed_s, TICK_S)
+        self._sight(self._stopwatch, FIRST_TICK + int(ticks), (now[0] - since_tick_s, now[1] - since_tick_s))
+        return elapsed_s
+
+    def _start_stopwatch(self, now: Moment) -> None:
+        """The processes of one boot share it, so it outlasts a restart. A sleep or a jump moves that boot's date."""
+        boot, booted_at = self._clock.boot()
+        if not boot:
+            self._stopwatch, self._started_at = lines.draw(*now), now[0]
+            return
+        uptime_s = now[0] - booted_at
+        laps, boot_date = uptime_s // LAP_S, round((now[1] - uptime_s) / JUMP_S)
+        self._stopwatch, self._started_at = lines.draw(boot, boot_date, laps), booted_at + laps * LAP_S
+
+    def _sight(self, stopwatch: int, tick: int, moment: Moment) -> None:
+        sightings = self._sightings
+        if stopwatch == lines.NO_LINE or (stopwatch in sightings and sightings[stopwatch].tick >= tick):
+            return
         self._count += 1
-        return Birth(asked[0] - age_s / CLOCK_RATE, asked[1] - age_s / CLOCK_RATE, self._count)
-
-    def _age_s(self, birth: Birth | None) -> float:
-        """The date counts too, since the steady clock stands still while a machine sleeps."""
-        return max(self._clock.time() - birth.at, self._clock.date() - birth.date) if birth else inf
-
-
-def _text_key(copy: Session | Piece) -> bytes:
-    name = copy.id if isinstance(copy, Session) else copy.session
-    if not copy.finish:
-        return encode((name, copy.rank))
-    version = copy.version if isinstance(copy, Session) else version_of(copy)
-    return name + version.text_hash.to_bytes(4)
+        sightings[stopwatch] = Sighting(tick, moment, self._count)
+        if len(sightings) > MOST_STOPWATCHES:
+            del sightings[min(sightings, key=lambda each: sightings[each].moment)]

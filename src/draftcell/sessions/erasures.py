@@ -1,7 +1,7 @@
 """The fleet's erasures: one set, which only grows, so copies of it can meet in any order.
 
 An erasure is an owner's hash and a random id. It has no time. A session names the erasures of its owner that were known
-when it was made, and is dead wherever another is known. Its primary may add those that provably came before it.
+when it was made, and is dead wherever another is known. It may add those that provably came before it (`births`).
 
 A gateway's session may have a second owner, the user whom its caller named. Either one's erasure takes it.
 
@@ -130,8 +130,16 @@ class Erasures:
 
     def ages_s(self, packed: bytes, now: float) -> dict[bytes, float]:
         """As they are passed on. Nothing is taken off, or an age would depend on the way by which the news came."""
-        ages_s = {erasure: now - self._aged_from.get(erasure, now) for erasure in unpack(packed)}
-        return {erasure: age_s for erasure, age_s in ages_s.items() if age_s > 0}
+        return {erasure: now - self._aged_from[erasure] for erasure in unpack(packed) if erasure in self._aged_from}
+
+    def undated(self, erasures: Iterable[bytes]) -> list[bytes]:
+        """Those of whose age this process has had no word, not even that the record store cannot tell it."""
+        return [erasure for erasure in erasures if erasure not in self._aged_from]
+
+    def new(self, packed: bytes) -> list[bytes]:
+        """Those that this copy lacks."""
+        theirs = set(unpack(packed))
+        return sorted(theirs.difference(unpack(self.packed({erasure[0] for erasure in theirs}))))
 
     def older_than(self, erasure: bytes, age_s: float, now: float) -> bool:
         """Whether it surely is, by this process's clock. Others have timed most of its age, and may run faster."""

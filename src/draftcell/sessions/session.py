@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from draftcell.protocol.engines import NOBODY
-from draftcell.protocol.peer import Departure, Head, Origin, Piece, Rank, Version
+from draftcell.protocol.peer import UNKNOWN_BIRTH, Departure, Head, Origin, Piece, Rank, Version
 from draftcell.protocol.phone import SESSION_ID_BYTES, Finish
 from draftcell.sessions.converted import UNRANKED
 from draftcell.sessions.running_hash import EMPTY, hash_of
@@ -36,6 +36,7 @@ class Session:
     engine: int = NOBODY  # no other may give it a token. It changes only with the rank, and while there is no text.
     moves: int = 0  # these two change only with the rank as well (`engine.seating.trail`)
     left: Departure | None = None
+    born: int = UNKNOWN_BIRTH  # it goes with the text, when copies meet (`births`)
     archived: Version | None = None  # what the archive holds of it
     hashed: tuple[int, int] = (0, EMPTY)  # the last position that was hashed, and its hash
 
@@ -65,7 +66,7 @@ class Session:
         else:
             head, before = None, before if position == start else self.hash_at(start)
             self.hashed = len(self.tokens), hash_of(tokens, before)  # the next piece usually begins there
-        marks = self.rank, self.named, self.origin, self.engine, self.moves, self.left
+        marks = self.rank, self.named, self.origin, self.engine, self.moves, self.left, self.born
         return Piece(self.id, self.touched, start, tokens, self.finish, head, before, *marks)
 
     def start_over(self) -> None:
@@ -102,7 +103,7 @@ class Session:
         else:
             self.tokens, self.hashed = self.tokens[: piece.start] + array(TOKEN_TYPE, piece.tokens), (0, EMPTY)
         self.finish, self.rank, self.named, self.origin = piece.finish, piece.rank, piece.named, piece.origin
-        self.engine, self.moves, self.left = piece.engine, piece.moves, piece.left
+        self.engine, self.moves, self.left, self.born = piece.engine, piece.moves, piece.left, piece.born
         return True
 
     def _share_engine(self, piece: Piece) -> Piece:
@@ -137,7 +138,7 @@ class Session:
         self.rank = max(long.rank, short.as_prefix)
         if short is ours:
             self.tokens.frombytes(piece.tokens[(ours.length - piece.start) * TOKEN_BYTES :])
-            self.finish = piece.finish
+            self.finish, self.born = piece.finish, piece.born
         else:
             self.named, self.origin = piece.named, piece.origin
         if piece.moves > self.moves or (piece.moves == self.moves and short is theirs):

@@ -97,9 +97,9 @@ class Table:
         self.dropped_rows.discard(session.id)
         self.archive.add(session.piece(0), session.archived)
 
-    def release(self, session: Session, version: Version) -> None:
-        """The archive on disk has this version, so memory need not, unless the session has changed since."""
-        if session.version == version and self.sessions.get(session.id) is session:
+    def release(self, session: Session, archived: Version | None) -> None:
+        """That very `Session.archived` is on disk, so memory need not keep the session, unless it has changed since."""
+        if session.archived is archived and session.version == archived and self.sessions.get(session.id) is session:
             self._lent[session.id] = self.sessions.pop(session.id)
 
     def merge(self, piece: Piece) -> bool:
@@ -114,7 +114,7 @@ class Table:
             and session.hashed == (piece.start, piece.before)
         ):  # as for nearly every ack
             tokens.frombytes(piece.tokens)
-            session.touched, session.finish = piece.touched, piece.finish
+            session.touched, session.finish, session.born = piece.touched, piece.finish, piece.born
             session.hashed = len(tokens), hash_of(piece.tokens, piece.before)
             return True
         if lines.expired(piece.touched, self.marks):
@@ -122,7 +122,7 @@ class Table:
         session = session or self.hold(piece.session)
         if (head := session.head if session else piece.head) is None:
             return False
-        if self._dead(head, piece) and not (session and self._spared_with(session, piece)):
+        if self._dead(head, piece) and not self.spared(head, piece):
             return True
         if session is None:
             if not piece.start:
@@ -134,12 +134,6 @@ class Table:
                 self.meet(needed)
                 self.joint_lines.update(needed)
         return joined
-
-    def bring_back(self, piece: Piece) -> bool:
-        """Take a whole session that was dropped. False if it has since begun again, expired or been erased."""
-        if self.get(piece.session) is not None:
-            return False
-        return self.merge(piece) and self.get(piece.session) is not None
 
     def contradicts(self, piece: Piece) -> bool:
         return (session := self.get(piece.session)) is not None and session.contradicts(piece)
@@ -202,11 +196,29 @@ class Table:
         """Of a session of that phone, or of a piece from its start."""
         return self._dead(copy.head, copy) if copy.head else self.erasures.dead(phone, copy.named, copy.origin)
 
+    def spared(self, head: Head, copy: Session | Piece) -> bool:
+        """Whether it began after each erasure that would take it. If so, it now names them."""
+        return self.births is not None and self.births.spare(self.erasures, head, copy)
+
+    def name_erasures(self, owners: Collection[bytes]) -> list[Session]:
+        """Call first when an erasure of these has become known. Returns the later sessions, which now name it."""
+        doomed = [each for each in self.erasable_by(owners) if self._dead(each.head, each)]
+        return [each for each in doomed if self.spared(each.head, each)]
+
     def erase(self, owners: Collection[bytes]) -> list[Session]:
         """Call when an erasure of these has become known. Returns the sessions that go."""
         gone = [each for each in self.erasable_by(owners) if self._dead(each.head, each)]
         self._drop(gone)
         return gone
+
+    def take_out(self, sessions: Iterable[Session]) -> None:
+        """Drop these, so that the archive forgets them before they are put back."""
+        self._drop(sessions)
+
+    def put_back(self, sessions: Iterable[Session]) -> None:
+        for session in sessions:
+            session.archived = None
+            self.sessions[session.id] = session
 
     def erasable_by(self, owners: Collection[bytes]) -> list[Session]:
         """The sessions whose phone or user is one of these."""
@@ -298,12 +310,6 @@ class Table:
     def _dead(self, head: Head, copy: Session | Piece) -> bool:
         return self.erasures.dead(head.phone, copy.named, copy.origin, head.request.user)
 
-    def _spared_with(self, session: Session, piece: Piece) -> bool:
-        """The piece goes on with a copy that was spared, and its sender had yet to hear of the erasure."""
-        if not self.births or piece.rank != session.rank:
-            return False
-        return self.births.spare(self.erasures, session.head, piece)
-
     def awaited(self, name: bytes) -> Session | None:
         if name != waits.LATEST_NOTICE:
             return self.get(name)
@@ -341,5 +347,5 @@ class Table:
 
 def session_of(piece: Piece, head: Head) -> Session:
     tokens = array(TOKEN_TYPE, piece.tokens)
-    marks = piece.rank, piece.named, piece.origin, piece.engine, piece.moves, piece.left
+    marks = piece.rank, piece.named, piece.origin, piece.engine, piece.moves, piece.left, piece.born
     return Session(piece.session, head, tokens, piece.finish, piece.touched, *marks)

@@ -4,8 +4,10 @@ from collections import deque
 from dataclasses import dataclass, field
 from math import inf
 
+from draftcell.cell.erasures.ages import AgeExchange
+from draftcell.cell.erasures.dating import Dating
 from draftcell.cell.peers import Peers
-from draftcell.protocol.erasures import ERASURE_BYTES, MOST_WANTED, ErasureNews
+from draftcell.protocol.erasures import ERASURE_BYTES, MOST_WANTED, Ages, AskAges, ErasureNews
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.timing import ANSWER_S
 from draftcell.sessions.erasures import Erasures, from_part, unpack
@@ -19,17 +21,20 @@ TEXTS_KEPT_S = 60.0  # by a link, which hears of no expiry
 class ServerAhead:
     """A server whose set may have erasures that this one's lacks."""
 
-    sums: bytes
+    sums: bytes = b""
     ask_at: float = -inf
+    sent: list[bytes] = field(default_factory=list)  # erasures that had to wait for an age
     held: deque[tuple[Member, PeerMessage]] = field(default_factory=lambda: deque(maxlen=MOST_HELD))
 
 
 class ErasureLinks:
     """Stands between `Peers` and its receiver, and owns the messages that wait for a sender's erasures."""
 
-    def __init__(self, erasures: Erasures, peers: Peers) -> None:
+    def __init__(self, erasures: Erasures, peers: Peers, dating: Dating, ages: AgeExchange) -> None:
         self._erasures = erasures
         self._peers = peers
+        self._dating = dating
+        self._ages = ages
         self._ahead: dict[str, ServerAhead] = {}
         self._empty_at = peers.clock.time() + TEXTS_KEPT_S
         self._deliver, peers.receive = peers.receive, self._receive
@@ -45,12 +50,15 @@ class ErasureLinks:
         for name, ahead in list(self._ahead.items()):
             if name not in peers.inbound:
                 del self._ahead[name]
+            elif any(map(self._dating.waits, ahead.sent)):
+                continue
             elif not (lacking := self._erasures.lacking(ahead.sums)):
                 for sender, message in self._ahead.pop(name).held:
                     self._deliver(sender, message)
             elif now >= ahead.ask_at:
                 ahead.ask_at = now + ANSWER_S + peers.round_trip_s(name)
                 wanted = bytes(from_part(lacking, peers.newest[name][0].start)[:MOST_WANTED])
+                self._ages.ask(peers.newest[name][0].name)
                 peers.send_to(name, ErasureNews(0, wanted=wanted), one_off=True)
 
     def _receive(self, sender: Member, message: PeerMessage) -> None:
@@ -58,21 +66,24 @@ class ErasureLinks:
         if isinstance(message, ErasureNews):
             self._hear(name, message)
             self.tick(self._peers.clock.time())
-        elif name in self._ahead:
+        elif name in self._ahead and not isinstance(message, AskAges | Ages):  # those have no text, and must come first
             self._ahead[name].held.append((sender, message))
         else:
             self._deliver(sender, message)
 
     def _hear(self, name: str, news: ErasureNews) -> None:
         erasures, now = self._erasures, self._peers.clock.time()
-        erasures.note_ages(news.ages_s, now)
-        erasures.add(news.erasures)
+        self._dating.take(news.erasures, news.ages_s)
+        if self._dating.waits(news.erasures):
+            self._ahead.setdefault(name, ServerAhead()).sent.append(news.erasures)
+        if news.undated:
+            self._dating.answer(name, unpack(news.undated))
         if news.wanted:
             packed = erasures.packed(news.wanted)
             answer = ErasureNews(0, packed, erasures.sums, ages_s=erasures.ages_s(packed, now))
             self._peers.send_to(name, answer, one_off=True)
         if news.sums:
-            ahead = self._ahead.setdefault(name, ServerAhead(news.sums))
+            ahead = self._ahead.setdefault(name, ServerAhead())
             ahead.sums = news.sums
             if news.erasures:  # an answer
                 ahead.ask_at = -inf
@@ -81,7 +92,6 @@ class ErasureLinks:
         erasures, now = self._erasures, self._peers.clock.time()
         news = ErasureNews(0, sums=erasures.sums)
         if len(new) <= MOST_PASSED_BYTES:
-            erasures.note_ages(dict.fromkeys(unpack(new), 0.0), now)
             news = ErasureNews(0, new, ages_s=erasures.ages_s(new, now))
         for name in list(self._peers.outbound):
             self._peers.send_to(name, news, one_off=True)

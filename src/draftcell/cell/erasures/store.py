@@ -9,12 +9,14 @@ from typing import NamedTuple
 
 from draftcell.ports import Clock, ErasureWrite, Reading, Records, RecordsAndErasures, StoredErasures
 from draftcell.protocol.erasures import SUM_BYTES
-from draftcell.replication.timing import ABSENT_S, AUDIT_S, LATE_S
+from draftcell.replication.copies import StoredCopies
+from draftcell.replication.timing import ABSENT_S, ANSWER_S, AUDIT_S, LATE_S
 from draftcell.sessions.converted import erasures_in_record, with_erasures_of
 from draftcell.sessions.erasures import NO_SUMS, Erasures, from_part, unpack, writes
 
 PARTS_A_READ = 8  # 3,000 keys of a set of 100,000
-MOST_DATED_AT_START = 32  # of one read's erasures, so of nearly 1,000 in all
+FEW_ERASURES = 8  # of one read, whose ages are read even if only other servers may need them
+MOST_FAILED_TRIES = 3  # in a row, to read ages from a store that answers otherwise
 LOOK_EVERY_S = 2 * AUDIT_S  # where no cell reads its record
 REREAD_EVERY_S, PARTS_A_REREAD = 60.0, 4  # so one server alone goes through every part in about an hour
 
@@ -29,12 +31,14 @@ class HeldReading(NamedTuple):
 class ErasureStore(Records):
     """The records as cells see them. Owns the readings that wait for the store's erasures, and one call about those."""
 
-    def __init__(self, erasures: Erasures, store: RecordsAndErasures, clock: Clock, phase: int) -> None:
+    def __init__(
+        self, erasures: Erasures, copies: StoredCopies, store: RecordsAndErasures, clock: Clock, phase: int
+    ) -> None:
         """`phase` differs between servers, so that they do not all do the same work."""
         self.read_at = -inf
-        self.answered_at = -inf  # when this server last had all of the store's erasures
         self.failing = False  # its last read did
         self._erasures = erasures
+        self._copies = copies
         self._store = store
         self._clock = clock
         self._phase = phase
@@ -43,6 +47,8 @@ class ErasureStore(Records):
         self._last_sums = b""
         self._listed: set[bytes] = set()  # sums whose parts have been read, in case a key was deleted by hand
         self._busy = False
+        self._back_at: float | None = None  # when the store first answered, since a start or a read that failed
+        self._failed_tries = 0
         self._retry_at = self._put_back_at = clock.time()
         self._look_at = clock.time() + LATE_S
         self._reread, self._reread_at = phase, clock.time() + REREAD_EVERY_S
@@ -52,11 +58,13 @@ class ErasureStore(Records):
             self._erasures.add(erasures_in_record(cell, reading.value))
             now, self._sums = self._clock.time(), reading.erasure_sums
             self._last_sums, self.failing = self._sums, False
+            if self._back_at is None:
+                self._back_at = now
             self._held.append(HeldReading(self._sums, now + ABSENT_S, partial(done, reading.of_record()), failed))
             self.tick(now)
 
         def unanswered(reason: str) -> None:
-            self.failing = True
+            self.failing, self._back_at = True, None
             failed(reason)
 
         self.read_at = self._clock.time()
@@ -75,7 +83,7 @@ class ErasureStore(Records):
 
     def tick(self, now: float) -> None:
         while self._held and (not (unread := self._unread(self._held[0].sums)) or now > self._held[0].until):
-            held, self.answered_at = self._held.pop(0), self.answered_at if unread else now
+            held = self._held.pop(0)
             held.failed("this server is still reading the fleet's erasures") if unread else held.done()
         if now >= self._look_at:
             self.read(0, lambda reading: None, lambda reason: None)
@@ -87,6 +95,9 @@ class ErasureStore(Records):
         """Those erasures are at least so old. The store is given any that it lacks."""
         self._erasures.note_ages(ages_s, self._clock.time())
         self._erasures.add(packed)
+
+    def read_ages(self, erasures: list[bytes], done: Callable[[dict[bytes, float]], object]) -> None:
+        self._store.read_ages(erasures, done)
 
     def agrees(self, part: int) -> bool:
         """At the last reading, the store had all of that part that this server has now."""
@@ -115,18 +126,30 @@ class ErasureStore(Records):
     def _date(self, parts: list[int], stored: StoredErasures) -> None:
         """Read the new erasures' ages before they take effect, so that they spare the replies that began later.
 
-        Each age is a call. A server that is filling a new folder does without them, or its start would take minutes.
+        Each age is a call, so of many erasures only those are dated that would take a session here (`dating`). A server
+        that has just been out of touch first gives the others a moment, since they may know more of either age.
         """
-        new = sorted(set(unpack(stored.packed)).difference(unpack(self._erasures.packed(parts))))
-        starting = self.answered_at == -inf
-        filling_a_folder = starting and len(new) > MOST_DATED_AT_START
-        if new and not filling_a_folder:
-            self._store.read_ages(new, partial(self._compare, parts, stored))
+        new = self._erasures.new(stored.packed)
+        at_stake = self._copies.at_stake(new)
+        if at_stake and self._back_at is not None and self._clock.time() < self._back_at + ANSWER_S:
+            self._busy, self._retry_at = False, self._back_at + ANSWER_S
+        elif wanted := self._erasures.undated(new if len(new) <= FEW_ERASURES else at_stake):
+            self._store.read_ages(wanted, partial(self._dated, parts, stored, at_stake))
         else:
-            self._compare(parts, stored, {})
+            self._compare(parts, stored)
 
-    def _compare(self, parts: list[int], stored: StoredErasures, ages_s: dict[bytes, float]) -> None:
+    def _dated(
+        self, parts: list[int], stored: StoredErasures, at_stake: list[bytes], ages_s: dict[bytes, float]
+    ) -> None:
+        """If a call has failed, begin again from the list. So tries are used up only while the store answers that."""
         self._erasures.note_ages(ages_s, self._clock.time())
+        self._failed_tries = 0 if ages_s else self._failed_tries + 1
+        if self._erasures.undated(at_stake) and self._failed_tries < MOST_FAILED_TRIES:
+            self._busy, self._retry_at = False, self._clock.time() + LATE_S
+        else:
+            self._compare(parts, stored)
+
+    def _compare(self, parts: list[int], stored: StoredErasures) -> None:
         self._erasures.add(stored.packed)
         self._sums = sums = stored.sums or b""
         self._listed.update(each for part, each in enumerate(unpack(sums, SUM_BYTES)) if part in parts)

@@ -15,13 +15,16 @@ from draftcell.engine.seating.usher import Usher
 from draftcell.engine.seating.vetting import Vetting, unfit
 from draftcell.models.base import UNVETTED
 from draftcell.protocol.engines import EngineProfile
-from draftcell.protocol.peer import Departure, Fetched, Head
+from draftcell.protocol.peer import UNKNOWN_BIRTH, Departure, Fetched, Head
 from draftcell.protocol.phone import (
     Ask,
+    Blocks,
+    Compose,
     Error,
     NamingRefuse,
     Request,
     Resume,
+    Said,
 )
 from draftcell.replication.catch_up import Adopted
 from draftcell.rules.rulebook import WAITING
@@ -35,7 +38,6 @@ class Asking(Clerk):
 
     def __init__(self, desk: Desk, answers: Answers, usher: Usher, arrivals: Arrivals, resuming: Resuming) -> None:
         super().__init__(desk)
-        self._births = desk.births
         self._rules = desk.rules
         self._answers = answers
         self._usher = usher
@@ -167,9 +169,21 @@ class Asking(Clerk):
             self._arrivals.adopted(Adopted([], [session]), now)
             session.start_over()
         session.engine = engine.identity
-        self._births.note(session, ask)
+        session.born = self._birth(ask)
         self._rules.opened(session, now)
         self._usher.seat(connection, resume, session, now, new=True)
+
+    def _birth(self, ask: Ask) -> int:
+        """A session that quotes earlier ones is as old as they are. Text from a gateway's memory has no known age."""
+        births, circle = self._table.births, ask.request.circle
+        if births is None or (circle is not None and circle.erasures is not None):
+            return UNKNOWN_BIRTH
+        age_s = 0.0
+        for passage in ask.passages if isinstance(ask, Compose) else ():
+            if isinstance(passage, Blocks | Said):
+                quoted = self._table.get(passage.session)
+                age_s = max(age_s, births.age_s(quoted.born if quoted else UNKNOWN_BIRTH))
+        return births.birth(age_s)
 
     def _against_the_rules(
         self, connection: PhoneConnection, ask: Ask, request: Request, engine: EngineProfile, now: float

@@ -4,7 +4,6 @@ from draftcell.engine.engines import Engines
 from draftcell.engine.lending.guard import Guard
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.admission import Admission
-from draftcell.engine.seating.births import Births
 from draftcell.engine.seating.board import Board
 from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer
@@ -41,7 +40,6 @@ class Desk:
         self.board = Board(scheduler, composer.openings, migrations.cell)
         composer.find_notice, composer.renew_notice = self.board.find, self.board.renew
         self.board.remind = migrations.remind
-        self.births = Births(scheduler)
         self.contests = Contests()
         self.admission = Admission(capacity, scheduler.seats.by_phone, scheduler.meter.asks, lambda: guard.load > 1)
 

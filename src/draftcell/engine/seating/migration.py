@@ -198,13 +198,18 @@ class Migrations:
         if (migration.resume.session, migration.owner) != (fetched.session, fetched.phone):
             return None
         self.cancel(migration.connection)
-        if fetched.piece is not None:  # it may meet an older reply to the same request here
-            copy, name = self._context.copy, fetched.session
-            ours_s = copy.births.age_s(name) if copy.table.get(name) else 0.0
-            copy.births.begin(name, inf if fetched.age_s is None else max(fetched.age_s, ours_s), migration.asked)
+        if fetched.piece is not None:
+            self._date(fetched.piece, inf if fetched.age_s is None else fetched.age_s, migration)
         if not fetched.left:
             migration.connection.origin_missed = None
         return migration
+
+    def _date(self, piece: Piece, age_s: float, migration: Migration) -> None:
+        """Give it a birth by a stopwatch that this cell's servers know, and spare it from any earlier erasure."""
+        copy = self._context.copy
+        piece.born = copy.births.birth(age_s + copy.births.since_s(migration.asked))
+        if piece.head is not None:
+            copy.table.spared(piece.head, piece)
 
     def guesses(self, resume: Resume, piece: Piece) -> bool:
         """Whether `news` would replace a text that the phone's hash fits too. Only a current request may do that."""

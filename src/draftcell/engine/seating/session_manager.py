@@ -30,14 +30,13 @@ from draftcell.protocol.phone import (
     Leave,
     Look,
     Resume,
-    Wait,
     encode,
 )
 from draftcell.replication.timing import LIVE_S, NEXT_HEARTBEAT_S
 from draftcell.rules.rulebook import Rulebook
+from draftcell.sessions.session import Session
 
 ERASED = "an operator has erased this phone's sessions"
-SPARED = "this session began after an erasure, and has been kept; resume it"
 
 
 class SessionManager:
@@ -244,9 +243,8 @@ class SessionManager:
                 self._scheduler.touch(session)
         self.flush()
 
-    def erasing(self, owners: set[bytes], now: float) -> None:
+    def erasing(self, now: float) -> None:
         """Erased sessions are about to be dropped, so stop serving them, and write whatever is waiting."""
-        returning = self._desk.births.spare(owners)
         for link in self._requests.owed_asks():
             self._withdraw(link)  # another try would save its prompt anew. A phone that still wants it asks again.
         self.migrations.call_off_asks()
@@ -254,12 +252,14 @@ class SessionManager:
         for seat in list(self._seats.by_phone.values()):
             if seat.session is not None and self._table.erased(seat.phone, seat.session):
                 if seat.connection is not None and (seat.running or seat.state is STARTING):
-                    answer: Error | Wait = Error(seat.ticket, "unknown_session", ERASED)
-                    if seat.session.id in returning:
-                        self._scheduler.admit(seat.connection, seat.ticket, seat.session)  # or it may never resume
-                        answer = Wait(seat.ticket, reason=SPARED)
-                    self._scheduler.outbox.post(seat.connection, answer)
+                    self._scheduler.outbox.post(seat.connection, Error(seat.ticket, "unknown_session", ERASED))
                 self._usher.free(seat, now)
+        self.flush()
+
+    def spared(self, sessions: list[Session]) -> None:
+        """These outlived an erasure. Send them whole, since a standby that could not tell their age dropped them."""
+        for session in sessions:
+            self._scheduler.outbox.add_piece(session.piece(0))
         self.flush()
 
     def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:

@@ -129,7 +129,7 @@ class RecordClient:
         world, leases = self._store.world, self._store.leases
         self._store.reads += 1
         answered = self._call(
-            lambda: partial(done, {each: world.now - leases[each] for each in erasures if each in leases}),
+            lambda: partial(done, {each: world.now - leases.get(each, world.now) for each in erasures}),
             lambda reason: done({}),
         )
         if not answered:

@@ -181,7 +181,7 @@ class HubWorker:
         self._node.crowded = part
 
     def erased(self, packed: bytes, ages_s: dict[bytes, float]) -> None:
-        self._node.records.take(packed, ages_s)
+        self._node.dating.take(packed, ages_s)
 
     def peer_opened(self, number: int, address: str) -> None:
         self._peers[number] = self._node.accept_peer(PassedLink(self.channel, self._peers, number, address))

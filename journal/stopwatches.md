@@ -1,0 +1,65 @@
+# Ordering a reply and an erasure
+
+## The problem
+
+A cell that hears of an erasure late must delete the replies from before it, and should keep those from after it. No message has passed between the two events, so only clocks can order them.
+
+[The first design](bugs/erasure-takes-later-replies.md) kept each session's age in its primary's memory, and grew a case at a time. By d7f0669c it had ages by id, by a finished text's hash and by an unfinished one's rank. A primary dropped a reply and brought it back after its next write, and a standby held one back in memory until it could prove that it had missed no write.
+Testers still lost later replies in eight ways: after a resume, in a move, to a successor that had missed a write, with a second server lost, after a restart of all servers, to one failed call, among hundreds of erasures at a start, and after a restart of etcd. Reading ages also doubled a failover.
+
+## The options
+
+Only the first and the last were built.
+
+| Option | Verdict |
+| --- | --- |
+| Ages in memory, a case at a time (d7f0669c) | Replaced. Each key for an age changes in some event, and each such event was a bug. |
+| No clocks: the erasure always wins | The simplest, and safe. But a site that is cut off for a day would lose each erased rider's latest replies when the link returns. |
+| Save a date with each session and each erasure | The only rule with no exception, since every copy would compare the same two saved numbers. But a station whose date is an hour ahead keeps an hour of erased text, and serves it. |
+| The same, with the earliest date that the server has heard, and the latest that the command can | It takes two wrong clocks to keep erased text. A site's two machines, restarted during a cut, can both be wrong. |
+| Count from the last reading of the record store | It needs no date at the station. The store must then say that at most so much time has passed, and a lease that a new leader starts again says only "at least". |
+| **Save a stopwatch's reading with each session, and pass on what the stopwatches show** | Built. No date is compared with another machine's, and every error favours the erasure. |
+
+I went back and forth on dates. They would have deleted the most code, and ended the bug. But they trade a reply that the rider can ask for again against erased text that is served, and that cannot be undone.
+
+## The rule
+
+**A copy outlives an erasure if it is younger.** Every server applies that to its own copies and to each piece that it is sent, whether it is a primary or not, and whether the reply is finished, running or handed on (`sessions/births.py`).
+
+- A session has one more field, its birth: which stopwatch, and what it showed, in tenths of a second. It goes with the text when two copies meet. A session that quotes another is born when that one was.
+- A stopwatch is a machine's steady clock since its boot. Its name is a hash of Linux's id for that boot and of the date at which the boot began. So a restarted process has the same one, and a sleep or a step of the date starts another. Elsewhere each process has its own.
+- A primary and its standbys ask each other how long ago each stopwatch that they know showed some reading. They do that as they meet, every 5 s, and twice a second while the store is down. One answer dates every session of that stopwatch, even those that begin afterwards, so a primary's death loses nothing.
+- A move gives the session a birth by the new cell's stopwatch.
+- A spared copy names the erasure and is saved again. A running reply goes on, and its phone notices nothing.
+
+That deleted `replication/held_back.py`, `engine/seating/births.py`, `Inheritance.missed_nothing`, the three kinds of key, and the message that told a phone to resume.
+
+## The erasure's age
+
+That is still a lease in etcd, and one call for each erasure. What changed is who makes the call.
+
+- Of many new erasures, a server reads only the ages of those that would take one of its sessions. It passes the rest on with no age.
+- A server that needs such an age waits up to a second, and asks the store and its peers. A peer that cannot read the store asks its own (`cell/erasures/dating.py`).
+- A failed call is no longer an age of 0. The server lists the erasures again, and gives up only after three failures in a row from a store that answers the lists.
+- A server that has just started, or regained the store, waits half a second before an erasure from the store takes a session. A peer may have timed it since before etcd restarted, or know the stopwatch.
+
+One lease for all erasures, with each one's offset in its key, would need a single call. But a new leader starts that lease again, and the offsets would then hide days of age.
+
+## What it gains
+
+One run each, on three real servers and etcd, with the tester's own scripts. The figures for the first design are the tester's, from a busier machine.
+
+| | First design | This one |
+| --- | --- | --- |
+| The link to etcd drops again during the call for an age | The later reply is lost | It goes on |
+| A failover while 2,000 erasures are read from 50 ms away | 12.3 to 12.7 s | 4.5 s, and all 10 later replies stay |
+
+Listing the erasures still takes a round trip for each eighth of 256 parts, so a start that lacks 800 of them, 100 ms from etcd, was healthy only after 10.9 s.
+
+## What it costs
+
+- Nine bytes in each piece that is logged, archived or sent. Older data has no such field, and an erasure takes such a session as before.
+- Two small messages each way between a primary and each standby, every 5 s.
+- A failover just after an outage is half a second later, if an erasure of that outage takes a session.
+- **Servers can disagree, and a short copy can be the only one that is spared.** That needs every whole copy's machine to have lost power, while a stale one stayed up and was out of reach. The first design went to great lengths to leave nothing instead.
+  But the rider cannot tell the two apart. A resume beyond the copy is an error, as it is for no copy, and a new ask makes the same text. Three tests that asked for no copy now ask for the whole one, or for that error, and a fourth went with the rule that it tested.
