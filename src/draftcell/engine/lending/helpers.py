@@ -239,8 +239,15 @@ class Helpers:
                 helper.awaited_until, helper.poll_at = now + HEARTBEAT_S + self._two_trips_s(helper), -inf
 
     def heard_all(self, now: float) -> bool:
-        """They have had the time to answer their first polls. A wide pool does not wait for the few that were lost."""
-        return sum(now < helper.awaited_until for helper in self._followed.values()) <= MISSED * len(self._followed)
+        """They have had the time to answer their first polls. A wide pool does not wait for the few that were lost.
+
+        One that already checks some of the cell's sessions, as after a handover, has as long as for any later poll.
+        Giving it up would have their texts prefilled again elsewhere.
+        """
+        helpers = self._followed.values()
+        if any(helper.sessions and now < helper.awaited_until + LATE_S - HEARTBEAT_S for helper in helpers):
+            return False
+        return sum(now < helper.awaited_until for helper in helpers) <= MISSED * len(helpers)
 
     def tick(self, now: float, elapsed_s: float, texts: Mapping[int, CachedText]) -> None:
         least_s = IDLE_POLL_S if self.idle else STEADY_POLL_S if self.steady else REFRESH_EVERY_S
