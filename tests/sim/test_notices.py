@@ -350,3 +350,18 @@ def test_a_notice_that_a_rider_brought_is_not_served_for_long_after_it_has_expir
     sim.run_for(40)
     app.ask(marked, "And now?")
     assert app.reply() == [] and app.error.code == "unknown_notice"
+
+
+def test_a_call_that_is_repeated_does_not_wait_for_the_prefill_again():
+    """An operator repeats a call that a change of primary has cut short, by when phones may have the notice."""
+    sim = fleet(CACHED | {"prefill_token_ms": 10}, {"count": 1, "join_s": 900})
+    sim.reload(replace(sim.fleet, prefixes={"help": SYSTEM}))
+    publish(sim, "All is well.")
+    (app := App(sim)).ask(app.notice())
+    app.reply()
+    took_s = []
+    for _ in range(2):
+        called_s = sim.now_s
+        publish(sim, 3 * CLOSED)
+        took_s.append(sim.now_s - called_s)
+    assert took_s[0] > 2.5 and took_s[1] < 0.5

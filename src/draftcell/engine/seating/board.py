@@ -203,7 +203,9 @@ class Board:
         self._saving -= 1
         self.openings.add(notice)
         requests = list(self.openings.expected(notice))
-        self._arrivals.append(Arrival(notice, rank, done, self._now + PREFILL_WITHIN_S, requests))
+        # Phones already ask with a notice that is published again, as when a change of primary has cut a call short.
+        awaited = [] if notice.version == self.current.version else requests
+        self._arrivals.append(Arrival(notice, rank, done, self._now + PREFILL_WITHIN_S, awaited))
         for request in requests:
             self._ahead.add(request, Rank.NEW, self._now)
             self.tell_helpers(request)
