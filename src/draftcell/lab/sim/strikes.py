@@ -8,7 +8,7 @@ from itertools import pairwise
 
 from draftcell.lab.check.waits import LONGEST_WAIT_S, RESUME_WITHIN_S
 from draftcell.lab.scenario.spec import draw_phones
-from draftcell.lab.sim import operations
+from draftcell.lab.sim import operations, switching
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.disk import CANDIDATES
 from draftcell.lab.sim.erasing import EraseCommand
@@ -86,6 +86,8 @@ class Strikes:
             if kind in FORGETFUL and not cached and rng.random() < 0.3:
                 self._strike("power_cut", for_s)
             trial.run_for(for_s + 1)
+            if kind == "drain" and trial.fleet.pilot is not None:
+                switching.run_out(trial)
             trial.settle()
             trial.run_for(rng.uniform(3, 5))  # for the phones to open their spare links again
 

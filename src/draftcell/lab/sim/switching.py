@@ -24,12 +24,14 @@ def apply(trial: Trial, model: ModelSettings, pilot: PilotSettings | None = None
 
 
 def _note_leads(trial: Trial, before: dict[int, list[int]]) -> None:
+    """A change is dated at the last look, since a new primary may have checked a session at any time since."""
+    since = trial.world.now - SLOT_S if before else trial.world.now
     alike: dict[int, list[int]] = {cell: [] for cell in trial.scenario.cells}
     for primary, cell, _ in primaries(trial):
         others = (each for each in trial.machines.values() if each is not primary)
         alike[cell] = [each.number for each in others if each.verifier.seed == primary.verifier.seed]
     for cell in (cell for cell in alike if alike[cell] != before.get(cell)):
-        trial.note(trial.world.now, "lead", cell=cell, alike=alike[cell])
+        trial.note(since, "lead", cell=cell, alike=alike[cell])
     trial.world.after(SLOT_S, lambda: _note_leads(trial, alike))
 
 
