@@ -16,12 +16,14 @@ These fail at 44cbeef1. Time ran out before any fix was tried. The causes come f
 | 82000005 `sited` | A resume 12.4 s late | A phone of 0.4.0 waited out a doubt, [as it must](replies-wait-in-doubt.md). |
 | 65000179 `hub` | A resume 0.29 s late | [Not traced, and it now passes](deaf-primary-misleads-the-election.md) |
 | 103000058 and 101001146 `models` | Not home in 30 s | In a change of model, the drained home became a standby again only 29 and 30 s after the fault's end. In the second it was still draining, while replies of the old model ran. The first went home 1.2 s after the alarm. |
-| 302000019 `models`, at 8bbed455 | The same | Not traced. It failed before the servers became calm too. 60005946 and 82000005 passed at that commit, with no fix. |
-| 311000031 and 311000229 `hub`, at 80c575f0 | Waits of 2.9 and 2.2 s | Not traced. The second passes with the trickle off, but its late rider had no pass, and the last was given 11 s before. |
+| 302000019 `models`, at 8bbed455 | The same | [A false alarm](#traced-for-070), which is mended. The row above looks alike, but was not replayed. 60005946 and 82000005 passed at that commit, with no fix. |
+| 311000031 `hub`, at 80c575f0 | A wait of 2.9 s | [A new primary gave up a host too soon.](#traced-for-070) It is fixed. |
+| 311000229 `hub`, at 80c575f0 | A wait of 2.2 s | [A busy worker passes for a late helper.](#a-busy-worker-passes-for-a-late-helper) It is open, though the seed has since shifted and passes. |
 | 311000987 `sited`, at 80c575f0 | A record listed a server that lacked shown tokens | [A false alarm](stale-start-expires-in-doubt.md), which is mended |
 | 311000835 `first`, at 80c575f0 | Text expired early | [An ack was held, and a clock was fast.](held-ack-expires-early.md) It is fixed. |
-| 311000690 `notices` and 311000833 `models`, at 80c575f0 | A cell showed no token; a helper checked a cell that does not lend | Rules of the bench. Not replayed. |
-| 311000257 `notices`, at 80c575f0 | A cell had 10 of its 11 notices | Not traced. It is a rule of the bench, and no text was wrong. |
+| 311000690 `notices`, at 80c575f0 | A cell showed no token | [A worker that wants over half of the cache is passed over.](#a-worker-that-wants-over-half-of-the-cache) It is open. |
+| 311000833 `models`, at 80c575f0 | A helper checked a cell that does not lend | [A false alarm](#traced-for-070), which is mended |
+| 311000257 `notices`, at 80c575f0 | A cell had 10 of its 11 notices | [A repeated call waited for the prefill again.](#traced-for-070) It is fixed. |
 | 101000691 `second` | The same | It took 31 s, after a slow spell of its home's verifier. |
 | 60004939 `notices` | The same | One cell stayed away after its worker had hung. Not traced further. |
 | 104000082, 104000371 | The same | From a sweep, and not replayed |
@@ -34,6 +36,26 @@ Mended since the tables below are [60002026 and 101000490](small-worker-starves.
 
 Of 1,564 fresh seeds from 101000000 at f6f69d26, 10 failed, 3 of them about text. Of 804 from 102000000 at 957b61d8, 6 failed, 4 about text. Of 286 from 103000000 at d74c0086, 2 failed. A seed took about 35 s of one core, so 5,000 need about 50 core-hours.
 
+## Traced for 0.7.0
+
+Each was replayed at d7f0669c, and passes there with its fix. Each has a script that fails without the fix.
+
+| Seed | Cause | Fix | Test, in `tests/sim` |
+| --- | --- | --- | --- |
+| 311000031 | A cell returned home while a helper was checking one of its sessions. The new primary gave each helper 0.1 s and two round trips to answer its first poll, and this one missed that on a link with 80 ms of jitter. The text of 419 tokens was then prefilled elsewhere, and the helper was told to drop its whole copy. | A helper that already checks sessions has the 0.3 s of any later poll. If it is really dead, that is found 0.2 s later than before. | `test_handed_hosts.py` |
+| 311000257 | A call to publish waits up to 3 s for the notice's prefill. Two calls were cut short by handovers and made again, and took 6.3 and 5.9 s. | A notice that phones already have is not waited for. | `test_notices.py` |
+| 311000833 | The simulator looks for each cell's primary every 0.25 s. A successor's first batch came before that look, and so passed for a helper's. | The note is dated at the look before. The checker is as it was. | `test_judging_changes_of_model.py` |
+| 302000019 | The drained home was one of a pilot's two servers, so it rightly stayed until the pilot's replies had ended. The cell's 30 s to go home were counted from the fault's end. | They count from the end of those replies, as they already did after a storm. Every wait is judged meanwhile. | The same |
+
+## A worker that wants over half of the cache
+
+In seed 311000690 of `notices`, three workers share a cache of 4,000 tokens. The longest refused text of one needs 2,028, and those of the others 1,937 and 1,509.
+A worker with no reply [goes first only if it wants at most half](hub-passes-a-cell-over.md). So whenever one of the other two finished, it took the room again, and the first had no reply in 22 s.
+Once it did get room for a short text, and that rider was then refused because a longer request of the staff's was waiting.
+
+One fix was tried: a worker with no reply also goes first if it has refused the most. The seed then passes. It was not kept, since the half is also what keeps a hub open. A text that can never be admitted, say for its heirs' room, would now hold the cache empty for as long as its rider asked.
+The fix also needs a worker's count of refusals to leave out those that more room would not have cured.
+
 ## A busy worker passes for a late helper
 
 Seed 101000490 of `hub` has a wait of 2.86 s at dbc1ef66 with [the fix for hung standbys](stalling-primary-with-hung-standbys.md). That fix has no part in it, and the last fault was 11 s earlier.
@@ -41,7 +63,10 @@ Seed 101000490 of `hub` has a wait of 2.86 s at dbc1ef66 with [the fix for hung 
 The session was checked by a worker of another server, whose verifier was running batches of 0.2 s, mostly prefill. That worker expected its slice to take 0.07 s, and a poll found it 0.36 s overdue, past the limit of 0.3 s. So it said that it could not help, and the cell gave it up.
 The verifier checked the session 10 ms later. But by then the 700 tokens were being prefilled again elsewhere, which took 2.1 s at 2 ms a token.
 
-It is not fixed. A worker should judge a late slice by the batches of the whole verifier, and not by its own share of them. A fix was not tried, and the seed no longer reaches this state.
+It is not fixed. A worker should judge a late slice by the batches of the whole verifier, and not by its own share of them. The seed no longer reaches this state.
+
+Seed 311000229 of `hub` has the same cause at 80c575f0. A slice waited for about 0.5 s, its worker said that it could not help, and the session's 1,200 tokens were prefilled again elsewhere.
+It passes there if `WorkerTerms` carries the owner's own `may_help`, and `SliceRunner.may_help` goes by that and by `hung`. That was not kept, as no sweep has shown what it costs where a worker's slices really are starved. It would also have to count terms that are overdue as late.
 
 ## Left open by 0.5.0
 
@@ -67,7 +92,7 @@ At 98c37617, none failed of 130 of `first` from 67000000 or 250 of `sited` from 
 ## Replayed for 0.6.0
 
 [A verifier that was slow from its start](slow-verifier-keeps-a-recovered-cell.md) and [a reply that had waited out a doubt](no-cache-after-a-doubt.md) now have their own files.
-`tests/sim/test_open_seeds.py` has the seeds below that still fail, as two expected failures. Time ran out before any of those was mended.
+Time ran out before any of the seeds below that still failed was mended.
 
 | Seeds | What the check says now | What the replay shows |
 | --- | --- | --- |

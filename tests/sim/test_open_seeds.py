@@ -1,31 +1,39 @@
-"""Seeds of `chaos` that still fail. A run shifts with any change to the core, so one seed's passing proves little."""
+"""Seeds of `chaos` that have failed. A run shifts with any change to the core, so one seed's passing proves little."""
 
 import pytest
 
 from draftcell.lab.sim.chaos import run_seed
 from draftcell.lab.sim.world import LateError
+from draftcell.verifier.messages import WorkerDemand
+from draftcell.verifier.shares import cache_shares
 
-LATE = {302000019: "models", 311000031: "hub", 311000229: "hub"}
 PASSED_OVER = {77001724: "notices", 77001780: "hub"}
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="seeds-that-still-fail.md")
-@pytest.mark.parametrize("seeds", [LATE], ids=["late"])
-def test_these_fleets_keep_their_times(seeds):
+def keep_their_times(seeds):
     for seed, fleet in seeds.items():
         for failure in run_seed(seed, only=fleet).failures:
             assert failure.kind == "late" or "was shown a token" in failure.what, failure
             raise LateError(failure.what)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="seeds-that-still-fail.md")
+def test_a_worker_whose_text_needs_over_half_of_the_cache_is_not_passed_over_for_good():
+    """As in seed 311000690 of `notices`, where two other workers took turns at the room that came free."""
+    passed_over = WorkerDemand(wants=(0, 0, 2028), refusals=75)
+    just_served = WorkerDemand(wants=(0, 0, 1937), refusals=13)
+    serving = WorkerDemand(wants=(1335, 1438, 2947), refusals=17)
+    assert cache_shares([passed_over, just_served, serving], 3997)[0] == 2028
+
+
 def test_a_cell_keeps_its_times_although_its_homes_verifier_is_lastingly_slow():
-    test_these_fleets_keep_their_times({60005946: "hub", 77001315: "third"})
+    keep_their_times({60005946: "hub", 77001315: "third"})
 
 
 def test_a_hub_that_admits_new_replies_gives_each_of_its_cells_one(monkeypatch):
     """A full cache is no excuse here, since the hub's other cells filled it after this one had asked."""
     monkeypatch.setattr("draftcell.lab.check.refusals.Refusals.refused", lambda *_: None)
-    test_these_fleets_keep_their_times(PASSED_OVER)
+    keep_their_times(PASSED_OVER)
 
 
 def test_no_session_outlasts_its_retention_in_a_storm_of_changes_of_model():
