@@ -49,10 +49,12 @@ lint: .venv/dev
 	$(BIN)/mypy
 	$(BIN)/lint-imports --no-cache
 
+# pip compiles a wheel's source, but not an editable one's. Where Python may write no bytecode, every start would.
 install: .venv/dev
+	$(BIN)/python -m compileall -q src
 
 # Point pip at PyTorch's CPU builds to save gigabytes of CUDA libraries.
-install-models: .venv/dev
+install-models: install
 	$(INSTALL) --no-build-isolation -e ".[models]"
 
 # vLLM wants other versions of transformers and numba than draftcell does, so it has an environment of its own.
