@@ -7,6 +7,7 @@ import os
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import cache
 from typing import NamedTuple
 from zlib import crc32
 
@@ -80,7 +81,8 @@ class Segment:
                 blocks[body[len(TEXT) : TEXT_START].decode()] = place, length
                 holes.add((place, length))
             elif (digests := _digests(piece := _pieces.decode(body[1:]))) <= blocks.keys():
-                rows.append(self._row(piece, place, length))
+                head = _head(piece)
+                rows.append(self._row(piece, place, length, _owner_key(head.phone, head.request.user)))
                 uses.update(digests)
             else:
                 holes.add((place, length))
@@ -158,14 +160,15 @@ class Segment:
                 dead.append(held[digest][0])
             elif count > 0:
                 rows.append(_block_row(digest, *append(TEXT + (digest + new_texts[digest]).encode()), count))
+        owner_key = cache(_owner_key)  # a phone often has many of these sessions
         for piece, (head, _) in zip(added, heads, strict=True):
-            rows.append(self._row(piece, *append(SESSION + _packed(piece, head))))
+            place, size = append(SESSION + _packed(piece, head))
+            rows.append(self._row(piece, place, size, owner_key(head.phone, head.request.user)))
         return bytes(data), rows, dead
 
-    def _row(self, piece: Piece, place: int, size: int) -> Row:
-        head = _head(piece)
-        facts = index.owner_key(owner(head.phone), head.request.user), checksum(piece.session, version_of(piece))
-        return index.key(piece.session) * PLACES + place, size, piece.touched - self.since, *facts
+    def _row(self, piece: Piece, place: int, size: int, owner_key: int) -> Row:
+        order = index.key(piece.session) * PLACES + place
+        return order, size, piece.touched - self.since, owner_key, checksum(piece.session, version_of(piece))
 
     def stored(self, rows: list[Row]) -> list[tuple[Row, Piece]]:
         """With digests for their blocks."""
@@ -234,6 +237,10 @@ def _head(piece: Piece) -> Head:
     return piece.head
 
 
+def _owner_key(phone: str, user: bytes | None) -> int:
+    return index.owner_key(owner(phone), user)
+
+
 def _digests(stored: Piece) -> set[str]:
     return {digest for digest in _head(stored).request.prefix if digest}
 
@@ -248,8 +255,10 @@ def _packed(piece: Piece, head: Head) -> bytes:
 
 def _without_defaults(struct: Struct) -> list[object]:
     """The last fields would be a twentieth of a small session. One that is added with a default needs no new format."""
-    fields = list(astuple(struct))
-    for default in reversed(struct.__struct_defaults__):
+    fields, defaults = list(values := astuple(struct)), struct.__struct_defaults__
+    if values[-len(defaults) :] == defaults:  # as for most requests, which this spares the loop
+        return fields[: -len(defaults)]
+    for default in reversed(defaults):
         if fields[-1] != default:
             break
         fields.pop()
