@@ -4,6 +4,7 @@ No cache is told of every erasure, expiry and refusal. So one that holds text mu
 last longer holds only a `digest`.
 """
 
+import os
 from collections.abc import Callable, Hashable
 from hashlib import sha256
 from threading import Lock, Timer
@@ -17,6 +18,10 @@ TURN_S = 20.0  # a running reply is used ten times as often
 K = TypeVar("K", bound=Hashable)
 V = TypeVar("V")
 
+_turning = Lock()
+# A child has none of the timers' threads, so one that was forked during a turn would wait for that turn for ever.
+os.register_at_fork(before=_turning.acquire, after_in_parent=_turning.release, after_in_child=_turning.release)
+
 
 class Memo(Generic[K, V]):
     """Owns the results of this turn and the last. A turn ends after `TURN_S`, or at `most` results. For any thread."""
@@ -26,7 +31,6 @@ class Memo(Generic[K, V]):
         self._most = most
         self._young: dict[K, V] = {}
         self._old: dict[K, V] = {}
-        self._lock = Lock()
         self._timer: Timer | None = None
 
     def __call__(self, key: K) -> V:
@@ -39,7 +43,7 @@ class Memo(Generic[K, V]):
         return value
 
     def _turn(self) -> None:
-        with self._lock:
+        with _turning:
             if self._timer is not None:
                 self._timer.cancel()
             self._timer = None  # first, so that a result which misses this turn begins the next
