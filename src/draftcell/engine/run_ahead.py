@@ -41,6 +41,7 @@ class Run:
     finish: Finish = Finish.NOT_YET
     spent_s: float = 0.0
     stopped: bool = False  # its reply has ended, or its last batch gave nothing or spent time on a grammar
+    until: float = 0.0  # after which it has no extra turn, since its session may have gone to another verifier
     in_batch: bool = False
     dropped: bool = False
 
@@ -181,6 +182,8 @@ class RunAhead:
             if run is not None:
                 self._extend(run, verdict)
         answer = None if planned is None else partial(planned.done, self._answer(step, planned, verified))
+        if self._ready:
+            self._ready = {run: None for run in self._ready if verified.end < run.until}
         while self._held and not self._extra:
             self._held.popleft()()
         if not self._running and self._pays(count := self._spare(self._cost.max_batch), len(step.jobs)):
@@ -210,16 +213,16 @@ class RunAhead:
             return verified
         others = iter([verdict for verdict, run in zip(verified.verdicts, step.runs, strict=True) if run is None])
         turns = zip(planned.jobs, planned.runs, strict=True)
-        verdicts = [next(others) if run is None else self._give(run, 1 + job.ahead) for job, run in turns]
+        verdicts = [next(others) if run is None else self._give(run, job, verified.end) for job, run in turns]
         return replace(verified, verdicts=verdicts)
 
-    def _give(self, run: Run, most: int) -> Verdict:
+    def _give(self, run: Run, job: Job, now: float) -> Verdict:
         """Its next tokens. The end of the reply comes with the last."""
-        tokens = run.reply[run.given : run.given + most].tolist()
+        tokens = run.reply[run.given : run.given + 1 + job.ahead].tolist()
         run.given += len(tokens)
         left = len(run.reply) - run.given
         verdict = Verdict(tokens, Finish.NOT_YET if left else run.finish, run.spent_s)
-        run.spent_s = 0.0
+        run.spent_s, run.until = 0.0, now + LEG_S
         if not run.dropped:
             self._ahead -= len(tokens)
             if not run.stopped:
