@@ -155,3 +155,17 @@ def test_drafts_lost_verdicts_and_closed_sessions_change_no_token_and_never_over
         server.close(session)
     server.run(1)
     assert server.verifier._cache.tokens == 0
+
+
+def test_a_session_that_has_gone_elsewhere_gets_no_slot_that_comes_free_later():
+    server = serving(0.004)
+    for seed in range(8, 40):  # so that no batch has a slot to spare
+        server.open(seed, 60)
+    gone = server.texts.pop(b"0")  # its text stays cached, as a copy does
+    server.behind = True
+    server.run(0.5)
+    server.batches.clear()
+    server.behind = False
+    server.run(6)
+    assert server.longest_verdict > 1 and any(len(jobs) < 16 for jobs, _ in server.batches)
+    assert not any(job.session == gone.entry.key for jobs, _ in server.batches for job in jobs)
