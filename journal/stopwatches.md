@@ -54,6 +54,9 @@ One run each, on three real servers and etcd, with the tester's own scripts. The
 | The link to etcd drops again during the call for an age | The later reply is lost | It goes on |
 | A failover while 2,000 erasures are read from 50 ms away | 12.3 to 12.7 s | 4.5 s, and all 10 later replies stay |
 
+Few erasures are late in `chaos`, so a script made them so. In each of 108 simulated fleets, three riders asked before and after their erasures during an outage, some moving, among up to three kills, pauses and cuts. Half of the fleets had dates that jumped by up to an hour.
+None of the 324 earlier replies stayed. Of 323 later ones, 322 were kept whole, and one was taken, in a fleet whose dates had jumped.
+
 Listing the erasures still takes a round trip for each eighth of 256 parts, so a start that lacks 800 of them, 100 ms from etcd, was healthy only after 10.9 s.
 
 ## What it costs

@@ -1,6 +1,7 @@
 """An erasure that a cell hears of late spares the replies that provably began after it."""
 
 from collections import Counter
+from math import inf
 
 import pytest
 from sim.test_erasures_spread import put, some
@@ -363,19 +364,29 @@ def test_a_server_reads_only_the_ages_that_it_needs_of_many_erasures(monkeypatch
     assert len(sim.primary().node.erasures) == 3001 and asked == {ERASURE}
 
 
-def test_an_age_is_found_for_a_server_that_is_two_links_from_the_store():
+def test_an_age_is_found_for_a_server_that_is_two_links_from_the_store(monkeypatch):
     sim, heal = erased_during_a_cut()
     erase_others_too(sim, 3000)
     shown = reply(sim, wire.Ask(1, LATER)).tokens()
-    for name in "s1", "s2":  # so that these two need no age themselves
-        sim.faults.inject("wipe", sim.machines[name])()
-    sim.faults.cut([pair for name in ("s0", "s3") for pair in ((name, "s1"), ("s1", name))])
+    for name in "s1", "s2", "s3":  # as if they held other cells, and so needed no age themselves
+        monkeypatch.setattr(sim.machines[name].node.copies, "at_stake", lambda erasures: [])
+    sim.faults.cut([("s0", "s1"), ("s1", "s0")])
     for name in sim.machines.keys() - {"s1"}:
         sim.store.cut_off(name)
     heal()
     sim.run_for(15)
     assert len(sim.machines["s0"].node.erasures) == 3001
     assert sim.machines["s0"].node.copies[0].table.get(wire.session_id("probe", LATER)).tokens.tolist() == shown
+
+
+def test_standbys_that_could_not_tell_a_finished_replys_age_are_sent_it_again(monkeypatch):
+    sim, heal = erased_during_a_cut()
+    shown = reply(sim, wire.Ask(1, LATER)).tokens()
+    for name in "s1", "s2", "s3":
+        monkeypatch.setattr(sim.machines[name].node.copies[0].births, "age_s", lambda birth: inf)
+    heal()
+    sim.run_for(15)
+    assert stored(sim, LATER) == shown and len(holders(sim, LATER)) >= 3
 
 
 def test_nothing_from_a_server_is_heeded_while_its_erasure_waits_for_an_age(monkeypatch):
