@@ -1,6 +1,6 @@
 # A full disk keeps expired text
 
-State: partly fixed
+State: fixed while its cell is served; impossible while it is stopped or out of reach
 
 Found by: the author of [the start on a full disk](full-disk-cannot-start.md)
 
@@ -57,19 +57,23 @@ A server that runs on a copy in `/dev/shm` now starts a shell that waits on a pi
 
 A recovery has merged a full disk's copy, unless it went on without that server. The record does not say which, so the copy stayed until its last session had expired. But the primary knows.
 When it says that it does not count on a server, it now also says whether it has merged that very process, and its standbys have saved the result. The copy may then go, even in a doubt of another server.
-The server remembers that record's date, so the first rule holds again after a takeover. Nothing is saved: after a restart it needs a primary that has merged the new process.
+The server remembers that record's date, so the first rule holds again after a takeover. Nothing is saved.
+
+That left a server which had restarted since, or which the recovery had gone on without. One rule covers both: a full disk that has text to drop, and cannot show that the cell has its copy, asks the primary to merge it now. It then deletes it as above.
+So a copy that `recover --without` gave up comes back at that moment, as it would have once the disk had room.
+
+## A folder from before 0.5.0
+
+Such a server runs on [a converted copy in memory](full-disk-cannot-start.md), and the old files used to stay until there was room. They now go once the server has deleted a cell's files from that copy, and no cell there has a session left (`disk/in_memory.py`).
+I had held back because the conversion was never saved. But the cell has merged and saved what it gave, which is all that a saved conversion would have had. A conversion that found damage deletes nothing while the files that it set aside remain.
 
 ## Why no fix is possible
 
-Take a full disk whose cell is stopped, or went on without it. One file has an erased reply and a live one. In one history other disks have the live reply, and in the other they have been wiped.
+Take a full disk whose cell is stopped, or whose primary it cannot reach. One file has an erased reply and a live one. In one history other disks have the live reply, and in the other they have been wiped.
 This server hears the same in both. It has no room to write the live reply anew, so it can only delete the file or keep it. Deleting it loses a saved token in the second history, and keeping it keeps erased text in the first.
+A folder from before 0.5.0 has all of its cells in the same files, so one stopped cell is enough.
 So it keeps the file, serves nothing that is erased, and makes `erase` fail. The promises [assume](../../docs/promises.md#what-is-assumed) that the operator makes room.
-
-## What is left
-
-That argument does not cover a folder from before 0.5.0, which is [left as it is](full-disk-cannot-start.md) until there is room to convert it. It could be deleted once its copy in memory has no session left. That was not built, since the original would go on the word of a conversion that was never saved.
-Nor does it cover a server that restarts after a recovery has merged it. No primary merges it again, so it keeps its copy until that expires.
 
 ## The tests
 
-`test_expired_text_leaves_the_files` and those after it in `tests/disk/test_full_disk.py`, `tests/sim/test_surplus.py`, the last of `tests/sim/test_expiry_on_standbys.py`, and that of a killed server in `tests/released/test_upgrade.py`.
+`test_expired_text_leaves_the_files` and those after it in `tests/disk/test_full_disk.py`, `tests/sim/test_surplus.py`, the last of `tests/sim/test_expiry_on_standbys.py`, and those of a full disk and a killed server in `tests/released/test_upgrade.py`.

@@ -86,6 +86,25 @@ def test_an_old_folder_on_a_full_disk_gives_its_sessions_and_is_converted_once_t
 
 
 @pytest.mark.cluster
+def test_an_old_folder_on_a_full_disk_is_deleted_for_an_erasure_once_the_cell_has_its_sessions(fleet):
+    with closing(sqlite3.connect(fleet.folder / "a" / SQLITE)) as db:
+        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+    with full(SPARE_BYTES - 1):
+        fleet.start("a")
+    until(lambda: fleet.cell("a"))
+    for name in "bc":
+        shutil.rmtree(fleet.folder / name)
+        fleet.start(name)
+    primary = until(lambda: next((name for name in "bc" if fleet.cell(name).get("serving")), None))
+    assert old_files(fleet.folder / "a")
+    fleet.run("erase", "somebody else", "--timeout-s", "1")
+    until(lambda: not old_files(fleet.folder / "a"), 60)
+    for phone, request, seen in replies(fleet):
+        rest = asyncio.run(resumed(fleet, primary, phone, request, len(seen) - 1))
+        assert seen[:-1] + rest == target_reply(1, request)
+
+
+@pytest.mark.cluster
 @pytest.mark.parametrize("workers", [1, 2])
 def test_a_killed_server_leaves_no_copy_of_an_old_folder_in_memory(fleet, workers):
     cells = (CellSettings(id=number, home="a") for number in range(workers))

@@ -92,7 +92,7 @@ def test_a_full_disk_drops_its_copy_once_a_recovery_has_merged_it(afterwards):
     assert not held_by(sim, "s2") and held_by(sim, sim.primary().name)
 
 
-def test_a_full_disk_keeps_a_copy_that_a_recovery_went_on_without():
+def test_a_full_disk_gives_up_a_copy_that_a_recovery_went_on_without_only_once_the_cell_has_it():
     sim = running(QUIET)
     ask_and_leave(sim)
     sim.watch.erased.update(sim.primary().node.copies[0].table.sessions)  # the operator will give them up
@@ -106,7 +106,22 @@ def test_a_full_disk_keeps_a_copy_that_a_recovery_went_on_without():
     wake()
     erase_somebody_else(sim)
     sim.run_for(15)
-    assert held_by(sim, "s2") and not held_by(sim, sim.primary().name)
+    assert not held_by(sim, "s2") and held_by(sim, "s0") and held_by(sim, "s1") and resumable(sim)
+
+
+def test_a_full_disk_drops_its_copy_although_it_has_restarted_since_a_recovery_merged_it():
+    sim = running(QUIET, servers=4)
+    ask_and_leave(sim)
+    fill_disk(sim, "s2")
+    sim.faults.inject_into("kill", [sim.machines[name] for name in ("s0", "s1", "s3")])()
+    sim.run_for(12)
+    sim.faults.inject("kill", sim.machines["s2"])()
+    fill_disk(sim, "s2")
+    sim.run_for(5)
+    assert held_by(sim, "s2")
+    erase_somebody_else(sim)
+    sim.run_for(20)
+    assert not held_by(sim, "s2") and resumable(sim)
 
 
 def test_a_full_disk_keeps_its_copy_while_only_the_primary_has_another():

@@ -440,6 +440,7 @@ class PreVote(CellMessage, tag="Canvass"):
     retention_s: Count = 0  # for which the sender keeps its copy of a cell that has left its fleet file
     unable: bool = False  # the sender cannot take the cell, so spares should run an election too
     offers: bool = False  # the sender has sessions of the cell, although the record does not name it
+    clogged: bool = False  # the sender's disk is full, and it would delete its copy once the primary has merged it
 
 
 class Witness(CellMessage):

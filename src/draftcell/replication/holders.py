@@ -59,6 +59,10 @@ class Former:
         if name not in self._merged:
             self._offered_at[name] = now
 
+    def clogged(self, name: str, now: float) -> None:
+        """That server has a copy which it cannot clean. An earlier process of its may have been merged already."""
+        self._offered_at[name] = now
+
     def merged(self, name: str) -> None:
         """The standbys have all that the server gave."""
         self._merged.add(name)

@@ -147,6 +147,8 @@ class Replica:
         elif isinstance(message, peer.PreVote):
             if message.offers and isinstance(role, Primary):
                 role.former.offered(sender.name, self.context.clock.time())
+            if message.clogged and isinstance(role, Primary) and sender not in role.absorbed:
+                role.former.clogged(sender.name, self.context.clock.time())
             dismisses = isinstance(role, Primary) and not role.may_count_on(sender.name)
             absorbed = isinstance(role, Primary) and sender in role.absorbed
             self.context.send(sender.name, replace(self._testify(message.poll), dismisses=dismisses, absorbed=absorbed))

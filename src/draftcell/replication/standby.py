@@ -58,7 +58,7 @@ class Standby:
             copy.give_up_unread()
 
     def drop_if_clogged(self, record: peer.Record, absorbed: bool) -> None:
-        """Delete a copy that a full disk cannot clean, if the cell has all of it.
+        """Delete a copy that a full disk cannot clean, if the cell has all of it. If it may not, offer it.
 
         Call it when that record's primary has dismissed this copy, and has said whether it has `absorbed` it.
         """
@@ -67,9 +67,13 @@ class Standby:
             self._absorbed_under = record.dated
         dates = (dated for dated in (self._copy.in_step_dated, self._absorbed_under) if dated is not None)
         superseded = absorbed or any(surplus.supersedes(record, context.me.name, dated) for dated in dates)
-        if superseded and self._copy.clogged:
+        if not self._copy.clogged:
+            return
+        if superseded:
             context.log("deleting its copy, since the disk is too full to drop old text and the cell has all the rest")
             self.discard()
+        else:
+            context.send(record.primary.name, peer.PreVote(context.cell, 0, clogged=True))
 
     def peer_lost(self, name: str) -> None:
         if self._copy.record is not None and self._copy.record.primary.name == name:
