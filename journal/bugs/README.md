@@ -12,12 +12,12 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A hub's servers cannot start on conda-forge's Python](hub-needs-memfd.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | fixed, but for a late resume that no longer shows | `chaos`, in seed 65000179 of the fleet `hub` |
 | [A helper's own riders leave its guests no room](guests-get-only-what-is-left.md) | partly fixed | a tester of admission |
-| [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | partly fixed | a tester of the operator's tools |
+| [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | fixed, or impossible | a tester of the operator's tools |
 | [Replies resumed late when a warm standby was lost with its primary](standby-lost-with-its-primary.md) | partly fixed | simulated fleets that tried each loss which the manual promises, on busy verifiers with caches |
-| [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | partly fixed | the simulator's random faults, and the model of saved state |
-| [A copy that a move left behind was served as the whole reply](copy-left-by-a-move.md) | partly fixed | testers of moves |
+| [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | fixed, or impossible | the simulator's random faults, and the model of saved state |
+| [A copy that a move left behind was served as the whole reply](copy-left-by-a-move.md) | fixed, or impossible | testers of moves |
 | [An erasure deleted replies that were asked for after it](erasure-takes-later-replies.md) | fixed, or impossible | the check of the promises, and a tester of the known limits |
-| [A full disk keeps expired text](full-disk-keeps-expired-text.md) | partly fixed | the author of [the start on a full disk](full-disk-cannot-start.md) |
+| [A full disk keeps expired text](full-disk-keeps-expired-text.md) | fixed, or impossible | the author of [the start on a full disk](full-disk-cannot-start.md) |
 | [A reply that had waited out a doubt found the cache full](no-cache-after-a-doubt.md) | partly fixed | `chaos`, in seed 60003692 |
 | [A cell in doubt gives riders a notice that was replaced](replaced-notice-in-doubt.md) | partly fixed | a tester of the core |
 | [In a cell in doubt, some replies wait for up to 15 minutes](replies-wait-in-doubt.md) | partly fixed | a tester of the promises |
@@ -51,7 +51,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A small cell beside a lost hub admitted nobody](small-cell-is-shut-beside-a-failure.md) | open | killing a hub on real processes |
 | [An ordinary server that inherits a hub's cells is late](late-waits-after-a-hubs-crash.md) | partly fixed | [the metro of 40 stations](../metro.md) |
 | [A cell stops if its only listed standby fails while the store is down](only-listed-standby-fails-without-the-store.md) | partly fixed | a tester of the network |
-| [Any erasure deleted the files that a disk could not read](erasure-takes-unread-files.md) | partly fixed | a tester of [the fix for read errors](passing-read-error-destroyed-text.md) |
+| [Any erasure deleted the files that a disk could not read](erasure-takes-unread-files.md) | fixed, or impossible | a tester of [the fix for read errors](passing-read-error-destroyed-text.md) |
 | [A cell stops if its primary dies just after the record store returns, with another server dead](primary-lost-just-after-a-break.md) | impossible | a review of eased tests. 4e6c0235 had moved a test's kill out of this moment. |
 | [A cut-off site whose two disks were restored serves erased text](restored-site-serves-erased-text.md) | impossible | the simulator's random faults, seed 60003947 |
 | [Some restores can leave a cell with two primaries](two-primaries-unseen.md) | impossible | a reader of the manual |

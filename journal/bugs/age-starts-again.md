@@ -1,6 +1,6 @@
 # Text can outlast its retention although some disks saw the time pass
 
-State: partly fixed
+State: the first case is fixed; the other two are impossible to end
 
 Found by: the simulator's random faults, and the model of saved state
 
@@ -54,10 +54,11 @@ So the promises [assume](../../docs/promises.md#what-is-assumed) that such a cel
 
 `tests/sim/test_outlasting.py` shows the first two, and the second is expected to fail. The model counts the third among its excuses.
 
-## Left to try
+## What could be made rarer
 
-A review found that the argument does not cover all that is left. The second argument needs every server that stayed awake to be out of reach. If one answers, the sleepers still serve unless its note comes first.
-After a pause that they can see, they could ask, and wait a second of their five. That could not mend the test's case, in which all slept.
+The second argument needs every server that stayed awake to be out of reach, or too slow. So it shows that no server can end this, and not that none could make it rarer.
+After a pause that they can see, the sleepers could ask, and wait a second of their five for a note. But one note is no proof. A server that was cut off from the edition which put the cell back a minute later leaves the same one, and the sleepers then hold the last copies of replies that must be kept.
+That is why a census wants notes from all but one of the record's servers, and two sleepers make that impossible.
 
 `apply --deleting CELL` could also erase the cell, as `erase` does a rider. That was weighed, and not built. An erasure names one rider, so every session and every file would need a new field for the cell's erasures.
 It would end the promise that a cell which is put back within `retention_s` keeps its sessions. And the sleepers would still serve until they heard of it.

@@ -1,6 +1,6 @@
 # A copy that a move left behind was served as the whole reply
 
-State: partly fixed
+State: fixed for a phone that remembers its reply; impossible to end for one that does not
 
 Found by: testers of moves, on real processes at 8abbf692
 
@@ -54,6 +54,7 @@ A copy that 0.5.0 left is the same, byte for byte, as one whose rider went home,
 
 The promises therefore [assume](../../docs/promises.md#what-is-assumed) a deterministic engine, or a phone that remembers its reply.
 
-## Left to try
+## What could be made rarer
 
-A review found that the argument does not cover all that is left. The two histories need a silent cell. While the reply's cell answers, the search with a time limit would find it, and only its cost speaks against that.
+The two histories need a silent cell, so they show that no server can end this, and not that none could make it rarer. While the reply's cell answers, the search with a time limit would find it.
+Every ask that is not known to be new would then wait for up to a second, and cost work in every cell of the fleet. The engines that the promises allow would gain nothing for that, so it is not planned.

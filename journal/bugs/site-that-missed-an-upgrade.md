@@ -1,6 +1,6 @@
 # A site that missed an upgrade serves erased text
 
-State: partly fixed
+State: fixed from the upgrade after 0.7.0 on; the rest is impossible
 
 Found by: a tester of the operator's tools, at f6f69d26
 
@@ -42,7 +42,9 @@ A site that is also cut off hears no greeting, and serves as any cut-off site do
 
 A site of 0.6.0 runs code that has been released. Take one history in which its backhaul is cut, and one in which the fleet was upgraded and a rider erased. In both it reads nothing that it will accept from the store or another server, and in the first it must serve.
 A later release could reach it only by passing for 0.6.0, which would put servers of two releases into one cell, or by holding the operator's credential for its admin port.
-For a site of any release that is also cut off, the two histories are the same to the last byte. So the promises [assume](../../docs/promises.md#what-is-assumed) that the operator upgrades or stops each server that `upgrade` names.
+For a site of any release that is also cut off, the two histories are the same to the last byte.
+If most of a cell's candidates have missed the upgrade, they see a few servers of a later release, and a store that those have fenced. They see just that if those few were upgraded by mistake, and must then serve.
+So the promises [assume](../../docs/promises.md#what-is-assumed) that the operator upgrades or stops each server that `upgrade` names.
 
 ## The tests
 
