@@ -1,4 +1,4 @@
-"""What the records of requests cost a hub: their share of a profile of its processes, during one run.
+"""What the records of requests cost a hub: the time that a profile finds in their code, over the hub's CPU time.
 
 python benchmarks/logbook.py scenarios/hub.toml OUT [--cells 2]
 
@@ -40,12 +40,24 @@ def cpu_s(process):
 
 
 def profile(processes, for_s, out):
-    """For each process: its CPU time, its samples, and those of them that were in the records' code."""
+    """For each process: its CPU time, its main thread's samples, and those of them that were in the records' code.
+
+    Idle samples count too, so each stands for the same time. py-spy cannot tell work from a wait for a core.
+    """
     before = {process: cpu_s(process) for process in processes}
-    command = ["py-spy", "record", "--nonblocking", "--format=raw", "--full-filenames", f"--rate={SAMPLES_A_SECOND}"]
+    command = [
+        "py-spy",
+        "record",
+        "--nonblocking",
+        "--idle",
+        "--threads",
+        "--format=raw",
+        "--full-filenames",
+        f"--duration={for_s}",
+    ]
     spies = [
         subprocess.Popen(
-            [*command, f"--duration={for_s}", f"--pid={process.pid}", f"--output={out}/{process.pid}.stacks"],
+            [*command, f"--rate={SAMPLES_A_SECOND}", f"--pid={process.pid}", f"--output={out}/{process.pid}.stacks"],
             stdout=subprocess.DEVNULL,
         )
         for process in processes
@@ -56,7 +68,8 @@ def profile(processes, for_s, out):
         counts = Counter()
         for line in (out / f"{process.pid}.stacks").read_text().splitlines():
             stack, count = line.rsplit(" ", 1)
-            counts[RECORDS in stack] += int(count)
+            if stack.startswith(f"thread ({process.pid})"):
+                counts[RECORDS in stack] += int(count)
         yield cpu_s(process) - before[process], counts.total(), counts[True]
 
 
@@ -70,9 +83,10 @@ def main():
     options.out.mkdir(parents=True)
     (file := options.out / "scenario.toml").write_text(cut_down(text, options.cells) if options.cells else text)
     scenario, run = load_scenario(file), options.out / "run"
+    for_s = int(scenario.duration_s - scenario.warmup_s - 10)
     with subprocess.Popen(["draftcell", "bench", file, "--out", run], stdout=subprocess.DEVNULL) as bench:
         time.sleep(scenario.warmup_s + 10)  # the processes take a few seconds to start
-        rows = list(profile(hub_processes(bench), int(scenario.duration_s - scenario.warmup_s - 10), options.out))
+        rows = list(profile(hub_processes(bench), for_s, options.out))
     for used_s, samples, in_records in rows:
         print(f"{used_s:5.1f} s of CPU, {samples} samples, {in_records} in records")
     report = json.loads((run / "report.json").read_text())
@@ -82,7 +96,7 @@ def main():
         report["refusals"],
         "refusals",
     )
-    records_s = sum(used_s * in_records / samples for used_s, samples, in_records in rows if samples)
+    records_s = sum(for_s * in_records / samples for _, samples, in_records in rows)
     print(f"records took {records_s / sum(used_s for used_s, _, _ in rows):.2%} of the hub's CPU")
 
 
