@@ -8,7 +8,7 @@ from draftcell.lab.commands import study as command
 from draftcell.lab.study import cache
 from draftcell.lab.study.cells import Effort
 from draftcell.lab.study.questions import QUESTIONS
-from draftcell.lab.study.runs import Ceiling, Run
+from draftcell.lab.study.runs import Ceiling, StudyRun
 
 TINY = Effort(seeds=1, duration_s=6, warmup_s=5, shrink=64)
 
@@ -22,9 +22,9 @@ def in_process(monkeypatch):
 def made_up(**broken):
     def measure(scenario, arm):
         if isinstance(arm, Ceiling):
-            return Run(goodput_tokens_s=None if arm.floor_tokens_s == 5 else 9000)
+            return StudyRun(goodput_tokens_s=None if arm.floor_tokens_s == 5 else 9000)
         control, count = arm.control, scenario.phones[0].count
-        return Run(
+        return StudyRun(
             goodput_tokens_s=5000 - 100 * control.least_floor_tokens_s - abs(control.draft_length - 6),
             draft_length=control.draft_length,
             broken=broken.get(control.policy, []),

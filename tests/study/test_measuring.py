@@ -8,7 +8,7 @@ from draftcell.lab.check.events import SharesEvent
 from draftcell.lab.scenario.spec import draw_phones
 from draftcell.lab.study import cache, stragglers
 from draftcell.lab.study.cells import FULL, QUICK, RUSH_HOUR, Effort, policy, vary
-from draftcell.lab.study.runs import Ceiling, Run, mean_shares, measure
+from draftcell.lab.study.runs import Ceiling, StudyRun, mean_shares, measure
 from draftcell.lab.study.sweep import climb
 
 TINY = Effort(seeds=1, duration_s=10, warmup_s=4, shrink=16).repeats(vary(RUSH_HOUR, count=320, join_s=0.0))[0]
@@ -75,7 +75,7 @@ def test_a_shrunken_cell_has_as_much_for_each_phone():
 
 def test_a_run_is_made_again_only_if_it_differs_or_its_file_is_torn_or_the_code_changed(tmp_path, monkeypatch):
     made = []
-    monkeypatch.setattr(cache, "measure", lambda *job: made.append(job) or Run(goodput_tokens_s=len(made)))
+    monkeypatch.setattr(cache, "measure", lambda *job: made.append(job) or StudyRun(goodput_tokens_s=len(made)))
 
     def goodput(scenario=TINY, **settings):
         return cache.RunCache(tmp_path).run(scenario, policy("flow", **settings)).goodput_tokens_s

@@ -288,27 +288,27 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
         return not self.willing, self.cold, self.lacks(sessions), self.starved, not home, self.cells, self.seats
 
 
-class Step(CellMessage):
+class SyncMessage(CellMessage):
     """Between a primary and one standby. `sync` numbers the attempts to bring that standby into step."""
 
     epoch: Count
     sync: Serial
 
 
-class Lead(Step):
+class Lead(SyncMessage):
     record: Record
     deaf: bool  # the primary hears no standby that it can use, so this is no sign that the cell is served
     needed: bool  # the primary cannot go on without this server's copy
     unhurried: bool  # it has all of its standbys in step, and this server is none of them
 
 
-class Join(Step):
+class Join(SyncMessage):
     """The epoch and its primary are on the standby's disk."""
 
     condition: Condition
 
 
-class Compare(Step):
+class Compare(SyncMessage):
     """Every write after `seq` follows this."""
 
     seq: Serial
@@ -320,7 +320,7 @@ class Compare(Step):
     waits: Waits = {}
 
 
-class Holdings(Step):
+class Holdings(SyncMessage):
     whole: bool
     lines: Lines
     stamps: list[Stamp]  # whose sums differ
@@ -332,14 +332,14 @@ class Holdings(Step):
     barred: bool = False  # the last primary may have gone on without this one's claim, which the store had lost
 
 
-class Fill(Step):
+class Fill(SyncMessage):
     seq: Serial
     pieces: list[Piece]
     wanted: list[tuple[bytes, Count]]  # sessions that the standby has more of, and from where
     most_bytes: Count  # of those in the answer, roughly
 
 
-class Filled(Step):
+class Filled(SyncMessage):
     pieces: list[Piece]
     yielded: list[bytes] = []  # sessions of which it held another text, and has given that up
     kept: list[bytes] = []  # and those whose text there has won, so that the primary must fetch it
@@ -347,7 +347,7 @@ class Filled(Step):
     clocks: dict[Line, Second] = {}  # of those pieces' lines, which its merges may have made since `Holdings`
 
 
-class Write(Step):
+class Write(SyncMessage):
     seq: Serial
     sent_at: Seconds
     record: Record
@@ -374,7 +374,7 @@ class Beat(CellMessage):
     epoch: Count
 
 
-class Confirm(Step):
+class Confirm(SyncMessage):
     """Everything up to `seq` is on the standby's disk."""
 
     seq: Serial
@@ -384,14 +384,14 @@ class Confirm(Step):
     covered: bool = False  # it has everything, and goes by that write's `cover`
 
 
-class Decline(Step):
+class Decline(SyncMessage):
     """The standby has lost the thread, or follows the later primary that `known` names."""
 
     known: Record | None
     lines: Lines = {}
 
 
-class HandoverRequest(Step, tag="Handover"):
+class HandoverRequest(SyncMessage, tag="Handover"):
     reason: str
     unhealthy: bool = False  # so the successor should not wait for the sender to become its standby
     lag_s: Seconds = 0.0  # the sender's, if that is the reason. A successor whose own is no better stays out.
@@ -400,7 +400,7 @@ class HandoverRequest(Step, tag="Handover"):
     hosts: dict[bytes, str] = {}  # if it is one of those, the server whose verifier checks each session
 
 
-class Prepare(Step):
+class Prepare(SyncMessage):
     """The primary may soon ask this standby to take the cell. It repeats this for as long as that holds."""
 
     phones: list[str]  # to try to reach; if none, any that have a link
@@ -409,7 +409,7 @@ class Prepare(Step):
     measure: bool = False  # the move depends on how quick its verifier is now, so an idle one should run trial batches
 
 
-class Prepared(Step):
+class Prepared(SyncMessage):
     reached: bool  # most of those phones have just answered it
     waiting_for: str  # what it lacks for a planned handover, if anything
     batch_s: Seconds = 0.0  # on its verifier

@@ -229,7 +229,7 @@ class Standby:
         self._reply(sender, merged + losers, filled)
         return True
 
-    def _decline(self, sender: Member, message: peer.Step) -> None:
+    def _decline(self, sender: Member, message: peer.SyncMessage) -> None:
         step = message.cell, message.epoch, message.sync
         self._context.send(sender.name, peer.Decline(*step, self._copy.record, self._copy.table.lines))
 

@@ -9,7 +9,7 @@ import msgspec
 
 import draftcell
 from draftcell.lab.scenario.spec import Scenario
-from draftcell.lab.study.runs import Arm, Ceiling, Run, measure
+from draftcell.lab.study.runs import Arm, Ceiling, StudyRun, measure
 
 PACKAGE = Path(draftcell.__file__).parent
 STUDY = Path(__file__).parent
@@ -28,10 +28,10 @@ class RunCache:
         self._folder = folder / self.code
         self._folder.mkdir(parents=True, exist_ok=True)
 
-    def run(self, scenario: Scenario, arm: Arm | Ceiling) -> Run:
+    def run(self, scenario: Scenario, arm: Arm | Ceiling) -> StudyRun:
         path = self._folder / f"{sha256(repr((scenario, arm)).encode()).hexdigest()[:24]}.json"
         with suppress(FileNotFoundError, msgspec.DecodeError):
-            return msgspec.json.decode(path.read_bytes(), type=Run)
+            return msgspec.json.decode(path.read_bytes(), type=StudyRun)
         run = measure(scenario, arm)
         draft = path.with_suffix(f".{os.getpid()}")
         draft.write_bytes(msgspec.json.encode(run))

@@ -33,7 +33,7 @@ class Ceiling(Struct, frozen=True):
     floor_tokens_s: float = 0.0
 
 
-class Run(Struct, kw_only=True):
+class StudyRun(Struct, kw_only=True):
     goodput_tokens_s: float | None  # None for a ceiling that does not exist
     slowest_5_percent_tokens_s: float = 0.0
     longest_wait_s: float = 0.0
@@ -46,20 +46,20 @@ class Run(Struct, kw_only=True):
     shares: list[float] = []  # each phone's mean after the warm-up
 
 
-def measure(scenario: Scenario, arm: Arm | Ceiling) -> Run:
+def measure(scenario: Scenario, arm: Arm | Ceiling) -> StudyRun:
     if isinstance(arm, Ceiling):
         try:
             most = yardstick.ceiling(scenario, draw_phones(scenario), floor_tokens_s=arm.floor_tokens_s)
         except UserError:
-            return Run(goodput_tokens_s=None)
-        return Run(goodput_tokens_s=most)
+            return StudyRun(goodput_tokens_s=None)
+        return StudyRun(goodput_tokens_s=most)
     swapped = {arm.control.policy: VARIANTS[arm.variant]} if arm.variant else {}
     with TemporaryDirectory(prefix="draftcell-study-") as folder, overridden(POLICIES, swapped):
         report = simulate(scenario, arm.control, Path(folder))
         with Path(folder, "history.jsonl").open("rb") as lines:
             changes = [msgspec.json.decode(line, type=SharesEvent) for line in lines if b'"event":"shares"' in line]
     broken = {name for name, verdict in report.promises.items() if not verdict.held}
-    return Run(
+    return StudyRun(
         goodput_tokens_s=report.goodput_tokens_s,
         slowest_5_percent_tokens_s=report.slowest_5_percent_tokens_s,
         longest_wait_s=report.longest_wait_s,

@@ -15,7 +15,7 @@ from draftcell.lab.check.checker import BASELINES
 from draftcell.lab.scenario.spec import Scenario
 from draftcell.lab.study.cache import RunCache
 from draftcell.lab.study.cells import Effort
-from draftcell.lab.study.runs import Arm, Ceiling, Run
+from draftcell.lab.study.runs import Arm, Ceiling, StudyRun
 from draftcell.settings import ControlSettings
 
 FIFO_LENGTHS = (1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 14, 16, 20, 24, 32)  # at 0 it is verifier-only
@@ -31,7 +31,7 @@ class Sample:
     """One cell under one arm, once for each seed."""
 
     scenarios: list[Scenario]
-    runs: list[Run]
+    runs: list[StudyRun]
 
     @property
     def goodputs(self) -> list[float]:
