@@ -28,6 +28,8 @@ from draftcell.server.front.wire import AWAY, CLOSE, MESSAGE, OPEN, OPTIONS, PAU
 
 PR_SET_PDEATHSIG = 1
 NAP_MS = 10  # an arrival is timed to within half of this, which the estimates of links allow for
+CROWD = 32  # events in one absence of the server, from which more than one is likely in each millisecond
+BRIEF_NAP_MS, BRIEF_NAPS_S = 1, 0.012  # after such an absence, until the server should have announced the next
 
 decode = msgspec.msgpack.Decoder(list[Down]).decode
 
@@ -71,6 +73,7 @@ class PhoneLinks(ServerEnd):
     """Owns the port, and what phones have said that the server has not been told.
 
     Waking costs more than reading a message. So while the server is away, this reads many links at once between naps.
+    Under a crowd it also takes brief naps while the server plans and commits. See journal/flat-profiles.md.
     """
 
     def __init__(self, down: socket.socket, up: socket.socket) -> None:
@@ -80,6 +83,7 @@ class PhoneLinks(ServerEnd):
         self._server = select.poll()
         self._server.register(down, select.POLLIN)
         self._waited_s = 0.0  # the mean, for what came during the last nap
+        self._crowded_until = 0.0
         self._turn: asyncio.Handle | None = None
         self._opened = 0
         self._options: FrontOptions
@@ -96,13 +100,19 @@ class PhoneLinks(ServerEnd):
     def _end_turn(self) -> None:
         """After a nap the loop looks at every link, and comes back here."""
         began = monotonic()
-        if (nap_ms := min(int(1000 * (self._away_until - began)), NAP_MS)) > 0:
+        nap_ms = min(int(1000 * (self._away_until - began)), NAP_MS)
+        if nap_ms <= 0:
+            if len(self._events) >= CROWD:
+                self._crowded_until = self._away_until + BRIEF_NAPS_S
+            if self._events:
+                self.flush()
+            nap_ms = BRIEF_NAP_MS if began < self._crowded_until else 0
+        if nap_ms:
             self._server.poll(nap_ms)
             self._waited_s = (monotonic() - began) / 2
             self._turn = self._loop.call_soon(self._end_turn)
         else:
             self._waited_s, self._turn = 0.0, None
-            self.flush()
 
     def flush(self) -> None:
         """This blocks, so a server that has stopped reading stops its front too."""
