@@ -55,6 +55,7 @@ class Keeper:
         self._later = LaterEditions(launch.data, self._file, self._edition)
         self._one_at_a_time = asyncio.Lock()
         self._attached, self._news = asyncio.Event(), asyncio.Event()
+        self._model_changed = asyncio.Event()  # at some time since the start
         self._pending = self._problem = self._unkept = ""
         self._postponed = ""  # of an edition that it heard of before `apply` could tell it, and so has yet to report
         if self._spared:
@@ -105,7 +106,9 @@ class Keeper:
 
     def _compare_model(self, fleet: Fleet) -> None:
         self._outdated = self._config.model != fleet.model_of(self._name)
-        if not self._outdated:
+        if self._outdated:
+            self._model_changed.set()
+        else:
             self._current_at = edition_number(fleet.edition)
 
     def follow(self, reload: Callable[[Fleet], Awaitable[str]]) -> list[asyncio.Task[None]]:
@@ -128,6 +131,7 @@ class Keeper:
     async def _follow_drain(self) -> None:
         """In a change of model, a drain decides which model the next start loads, and when that is."""
         before = False, False
+        await self._model_changed.wait()
         while True:
             await asyncio.sleep(DRAIN_EVERY_S)
             if before != (before := (self.draining(), self.draining() and self.drained())) and self._outdated:
