@@ -181,11 +181,13 @@ class Cell:
 
     def taking(self, missed: Member | None) -> bool:
         """It leads the cell or soon will: its primary is going silent, and any other standby is `missed`."""
-        election, silence, record = self.replica.election, self.context.silence, self.replica.record
+        election, silence = self.replica.election, self.context.silence
         if self.service is not None or (election is not None and election.claiming):
             return True
-        orphaned = 2 * silence.seconds > silence.limit_s
-        return orphaned and record is not None and {*record.heirs} - {missed} == {self.context.me}
+        if not silence.exceeds(0.5):
+            return False
+        record = self.replica.record
+        return record is not None and {*record.heirs} - {missed} == {self.context.me}
 
     @property
     def standbys_wanted(self) -> int:
@@ -207,7 +209,8 @@ class Cell:
         sound = (runner.measured or not leads) and not self.unreached and disk_s < rule.STALLED_S
         healthy, hung = sound and not (runner.hung(now) or stalls.stalling), resources.hung(now)
         lag_s = max(stalls.lately_s(now), self._syncs.longest_s, disk_s)
-        primary = self.replica.record.primary if self.replica.record else None
+        record = self.replica.record
+        primary = record.primary if record else None
         others = [cell for cell in self._cells.values() if cell is not self and cell.taking(missed=primary)]
         room = 0 if runner.slow else resources.room(sum(len(cell.connections) for cell in others if not cell.serving))
         cold = resources.prefill.needed and resources.lender.texts.cells[self.settings.id].cold
@@ -237,9 +240,10 @@ class Cell:
 
     def _second_in_line(self) -> bool:
         """A lost hub's cells all elect at once, and cannot see each other's claims. So each favours its first heir."""
-        heirs = {member.name for member in self.replica.record.heirs} if self.replica.record else set()
-        me = self.context.me.name
-        return self.has_siblings and me in heirs and me != next((n for n in self.context.candidates if n in heirs), me)
+        if not self.has_siblings or (record := self.replica.record) is None:
+            return False
+        heirs, me = {member.name for member in record.heirs}, self.context.me.name
+        return me in heirs and me != next((name for name in self.context.candidates if name in heirs), me)
 
     def status(self) -> CellStatus:
         replica, record, service = self.replica, self.replica.record, self.service

@@ -2,6 +2,7 @@
 
 from collections import OrderedDict
 from collections.abc import Callable
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -15,6 +16,8 @@ PACKED = b"\xc1"  # starts a message whose requests are packed; MessagePack neve
 KEPT_CHARS = 16 << 20
 ENTRY_CHARS = 200  # what an entry costs besides its text
 SHORT_PROMPT_CHARS = 512  # these are not kept, or every link would fill up with text that saves almost nothing
+
+_head = attrgetter("head")
 
 
 class LinkTexts:
@@ -94,6 +97,8 @@ def _map_requests(message: PeerMessage, change: Callable[[Request], Request]) ->
         return excerpt if excerpt.request is None else replace(excerpt, request=change(excerpt.request))
 
     if isinstance(message, (peer.Write, peer.Fill, peer.Filled)):
+        if not any(map(_head, message.pieces)):
+            return message
         return replace(message, pieces=[changed(piece) if piece.head else piece for piece in message.pieces])
     if isinstance(message, peer.Fetched) and message.piece is not None:
         return replace(message, piece=changed(message.piece))

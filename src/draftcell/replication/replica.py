@@ -38,7 +38,9 @@ class Replica:
     @property
     def record(self) -> Record | None:
         """The newest record that this server has seen, whether from a primary or from the store."""
-        return newest_of(self.context.copy.record, self.election.newest) if self.election else self.context.copy.record
+        shown = self.context.copy.record
+        read = self.election.newest if self.election else None
+        return read if read is not None and read.newer_than(shown) else shown
 
     @property
     def spare(self) -> bool:

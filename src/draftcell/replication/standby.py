@@ -36,7 +36,7 @@ class Standby:
 
     @property
     def lost(self) -> bool:
-        return self.silence.seconds > self.silence.limit_s
+        return self.silence.exceeds()
 
     @property
     def streaming(self) -> bool:
