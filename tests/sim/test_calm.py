@@ -5,11 +5,14 @@ from collections import Counter
 import pytest
 from simulated import Probe, fleet, flowing, longest_gap_s, read_at_once, running
 
+from draftcell.cell.handover.handover import Handover
 from draftcell.cell.node import Node
+from draftcell.engine import engines
 from draftcell.engine.lending import guard
 from draftcell.engine.lending.placement import Placement
 from draftcell.protocol import phone as wire
 from draftcell.replication import silence
+from draftcell.replication.in_sync import InSyncSet
 from draftcell.replication.timing import HEARTBEAT_S
 
 CACHED = {"max_batch": 4, "fixed_ms": 20, "prefill_token_ms": 0.05}
@@ -63,12 +66,56 @@ def test_an_idle_cell_confirms_one_heartbeat_in_four_and_hardly_polls(received):
     assert received["Warm"] <= 2 * 5
 
 
+def count_calls(monkeypatch, owner, name):
+    calls, method = [], getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda *arguments: (calls.append(name), method(*arguments))[1])
+    return calls
+
+
+def test_a_settled_cell_reviews_its_followers_two_or_three_times_a_second(monkeypatch):
+    sim = fleet(CACHED, 20, servers=6)
+    sim.run_for(8)
+    reviews = count_calls(monkeypatch, InSyncSet, "muster")
+    sim.run_for(3)
+    assert 4 <= len(reviews) <= 9
+
+
+@pytest.mark.parametrize("after_s", [0.0, 0.15, 0.3, 0.45])
+def test_a_settled_cell_does_not_wait_for_that_to_replace_a_draining_standby(after_s):
+    sim = fleet(CACHED, 20, servers=6)
+    sim.run_for(8 + after_s)
+    in_sync = sim.primary().node.cells[0].replica.role.in_sync
+    sim.machines["s1"].node.drain()
+    sim.run_until(lambda: in_sync.followers["s1"].draining, 0.5, "the news", step_s=0.005)
+    sim.run_until(lambda: "s1" not in in_sync.preferred, 0.21, "the next tick", step_s=0.005)
+
+
+def test_a_cell_with_no_phones_seldom_considers_a_handover_until_its_server_drains(monkeypatch):
+    sim = fleet(CACHED, IDLE | {"join_s": [60, 61]}, servers=6)
+    sim.run_for(8)
+    looks = count_calls(monkeypatch, Handover, "consider")
+    sim.run_for(3)
+    assert 4 <= len(looks) <= 6
+    sim.run_until(lambda: len(looks) > 6, 2, "another look", step_s=0.005)
+    looks.clear()
+    sim.primary().node.drain()
+    sim.run_until(lambda: looks, 0.15, "a look at once", step_s=0.005)
+
+
 @pytest.mark.parametrize("after_s", [0.0, 0.05, 0.13, 0.17, 0.29])
 def test_an_idle_cells_silent_primary_is_replaced_as_soon_as_ever(after_s):
     sim = running(IDLE, for_s=8 + after_s)
     sim.faults.inject("pause")
     took_s = sim.run_until(lambda: sim.record(0).epoch > 1, 1, "a claim", step_s=0.005)
     assert silence.LEAST_S - HEARTBEAT_S < took_s < silence.LEAST_S + HEARTBEAT_S
+
+
+def test_an_idle_cell_reviews_its_engines_once_a_second(monkeypatch):
+    sim = fleet(CACHED, IDLE | {"join_s": [60, 61]}, servers=6)
+    sim.run_for(8)
+    reviews = count_calls(monkeypatch, engines, "ranked")
+    sim.run_for(4)
+    assert 3 <= len(reviews) <= 4
 
 
 def station_with_no_verifier(riders):

@@ -54,6 +54,7 @@ from draftcell.settings import CellSettings, edition_number
 from draftcell.uplink.rates import Rates
 
 PACKED_MS = 1000
+EMPTY_EXTRA_S = 4 * HEARTBEAT_S  # between two looks for a reason to hand over, while the cell has no phones
 
 
 class Cell:
@@ -106,7 +107,7 @@ class Cell:
             self.meter.confirmed(service.primary.fresh_at)
             service.tick(now, elapsed_s)
             self._departures.answer(service, now)
-            if now >= self._consider_at:
+            if self._should_consider(service, now):
                 self._consider_at = now + NEXT_HEARTBEAT_S
                 seats = service.scheduler.seats
                 if self.serving and seats.served_s < ABSENT_S:
@@ -136,6 +137,15 @@ class Cell:
         if self._riders and service and self.serving:  # after the news of who leads
             self._riders.resume(now)
             self._riders = self._riders if service.scheduler.seats.served_s < PROMISED_WAIT_S else None
+
+    def _should_consider(self, service: Service, now: float) -> bool:
+        """Whether to look for a reason to hand over. That is rare in a calm cell that is at home and has no phones."""
+        if now < self._consider_at:
+            return False
+        if now >= self._consider_at + EMPTY_EXTRA_S or self.connections or len(service.scheduler.seats):
+            return True
+        at_home = self.context.candidates[0] == self.context.me.name
+        return not (at_home and self.calm(now)) or self._resources.draining or self._resources.stalls.longest_s > TICK_S
 
     def keep_alive(self, now: float, next_at: float) -> None:
         self.replica.keep_alive(now, next_at)

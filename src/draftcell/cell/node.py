@@ -62,7 +62,7 @@ from draftcell.replication.standby import Standby
 from draftcell.replication.timing import HEARTBEAT_S, TICK_S
 from draftcell.sessions.erasures import owners
 from draftcell.sessions.session import Session
-from draftcell.settings import CellSettings, Fleet, ModelSettings
+from draftcell.settings import CellSettings, Fleet, ModelSettings, edition_number
 from draftcell.verifier.shared import SharedVerifier, SliceRunner
 
 # Any other message brings a quick tick.
@@ -319,6 +319,7 @@ class Node:
             round_trip_s=self._peers.round_trip_s,
             recent_trips_s=self._peers.recent_trips_s,
             condition=lambda: cell.condition(),
+            retention=self._retention,
             former=partial(self._former.of, settings.id),
             added_with=partial(self._former.added_with, settings.id),
             servers=lambda: [server.name for server in self.resources.fleet.servers],
@@ -332,6 +333,10 @@ class Node:
         cell: Cell = Cell(settings, context, self.resources, self.cells)
         self.cells[settings.id], cell.has_siblings = cell, self._has_siblings(settings)
         return cell
+
+    def _retention(self) -> peer.Retention:
+        fleet = self.resources.fleet
+        return peer.retention_of(edition_number(fleet.edition), fleet.retention_s)
 
     def _left_behind(self, context: Context) -> bool:
         """Whether the cell's other servers have gone on to a later release, which shuts this one out.

@@ -73,6 +73,7 @@ class Engines:
         self._reach = reach
         self._missed: dict[int, tuple[float, float]] = {}  # engines with no verifier: when first and last asked for
         self._review_at = 0.0
+        self._idle: tuple[Reach, float] | None = None  # how the last review left a cell with no replies, and when
 
     def choose(self, tokenizer: int) -> EngineProfile | None:
         return next((engine for engine in self.given if readable(engine.identity, tokenizer)), None)
@@ -126,9 +127,9 @@ class Engines:
         return lost
 
     def tick(self, now: float) -> None:
-        if now < self._review_at:
+        if now < self._review_at or self._still_idle(reach := self._reach(), now):
             return
-        reach, helpers, needed = self._reach(), self._helpers, self._needed()
+        helpers, needed = self._helpers, self._needed()
         own, foreign = reach.own.identity, needed - {reach.own.identity}
         self.usual = bool(own) and not (foreign or reach.mixed or reach.pilot or reach.own.pilot or reach.own.outdated)
         sought = [name for engine in {*foreign, *self._missed} for name in self._named.get(engine, ())]
@@ -143,6 +144,14 @@ class Engines:
         self._keep(needed, Counter(engine.identity for engine, stays in verifiers if stays))
         missed = self._missed.items()
         self._missed = {each: at for each, at in missed if now < at[1] + SEAT_KEPT_S and not self.verifiers(each)}
+        self._idle = (reach, now) if self.usual and not needed else None
+
+    def _still_idle(self, reach: Reach, now: float) -> bool:
+        """Whether a review can be put off, since the cell has one engine and nobody has asked for any."""
+        if self._idle is None or self._placement.texts or self._missed or self._reminded_at or self._seated is None:
+            return False
+        reviewed, reviewed_at = self._idle
+        return reach == reviewed and now < reviewed_at + ABSENT_S
 
     def _needed(self) -> set[int]:
         """The engines of running replies. The table is read only when one of them would otherwise be let go."""

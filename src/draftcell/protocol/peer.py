@@ -243,6 +243,11 @@ class Batches(Struct, array_like=True, frozen=True, gc=False):
     recent: bool = False  # one has ended within the last second
 
 
+def retention_of(edition: int, retention_s: int) -> Retention:
+    """Only a setting that has been applied binds the cell's other servers."""
+    return edition, retention_s if edition else 0
+
+
 class Condition(Struct, array_like=True, frozen=True, gc=False):
     """How fit a server is to lead a cell."""
 
@@ -269,7 +274,7 @@ class Condition(Struct, array_like=True, frozen=True, gc=False):
 
     @property
     def retention(self) -> Retention:
-        return self.edition, self.retention_s if self.edition else 0
+        return retention_of(self.edition, self.retention_s)
 
     @property
     def willing(self) -> bool:

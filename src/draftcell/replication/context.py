@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 from draftcell.ports import Clock, Records
-from draftcell.protocol.peer import Condition, Member, PeerMessage, Record
+from draftcell.protocol.peer import Condition, Member, PeerMessage, Record, Retention
 from draftcell.replication.cover import Cover
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.silence import Silence
@@ -34,6 +34,7 @@ class Context:
     records: Records
     send: Callable[[str, PeerMessage], object]
     condition: Callable[[], Condition]
+    retention: Callable[[], Retention]  # as in that condition, which takes far longer to work out
     round_trip_s: Callable[[str], float]  # to another server, as measured; 0 until it has answered
     recent_trips_s: Callable[[str], list[float]]  # of which that is the least
     former: Callable[[], tuple[str, ...]] = tuple  # candidates under earlier fleet files, which may still have copies

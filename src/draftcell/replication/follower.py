@@ -78,6 +78,12 @@ class Follower:
     def stalled(self) -> bool:
         return self.condition is not None and self.condition.stalled
 
+    def untroubled(self, now: float) -> bool:
+        """It is in step and trusted, and says nothing that calls for another follower or another record."""
+        if not self.confirming or now < self.probation.until:
+            return False
+        return not (self.ailing or self.draining or self.starved or self.doubted_version)
+
     @property
     def fed(self) -> bool:
         return self.catch_up is not None and self.catch_up.gives

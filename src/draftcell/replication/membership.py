@@ -79,7 +79,7 @@ class Membership:
         """Work towards `wanted`, and write it `again` if it stands. None means that nothing may change."""
         if self._busy or now < self._retry_at:
             return
-        if self._stale or now >= self._audit_at or self._seen != self._stored.reading:
+        if self._read_due(now):
             self._busy = True
             self._asked_at, self._audit_at = now, now + AUDIT_S
             self._stored.read(self._read, self._failed)
@@ -87,6 +87,13 @@ class Membership:
             settled = (self.possible, self._stored.record) == ([wanted], wanted)
             if again or not (settled and self._stored.sure):
                 self._swap(self._numbered(wanted))
+
+    def at_rest(self, now: float) -> bool:
+        """The store is known to hold the record, and it is not yet time to look again."""
+        return not (self._busy or self.trouble or self._read_due(now)) and self.doubted_at is None
+
+    def _read_due(self, now: float) -> bool:
+        return self._stale or now >= self._audit_at or self._seen != self._stored.reading
 
     def _numbered(self, wanted: Record) -> Record:
         """Later than any other swap that may yet land, as one can even after this if the store is rolled back."""

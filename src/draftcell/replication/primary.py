@@ -46,6 +46,7 @@ from draftcell.sessions import lines, other_texts
 MOST_HELD_HEARTBEATS = 100
 OWED_S = 1.5 * HEARTBEAT_S  # by a follower of a calm cell, though the reserve's writes wait for a heartbeat
 CALM_WRITE_S = 3.5 * HEARTBEAT_S  # after a write, from which a heartbeat is another
+SETTLED_REVIEW_S = ANSWER_S  # between the reviews of a cell in which they find nothing to do
 
 
 class HeldWrite(NamedTuple):
@@ -91,8 +92,10 @@ class Primary:
         self._began_at = self._ticked_at = now
         self._rank: Rank = record.term, 0  # the last that it gave
         self._retention = record.retention
-        self._wrote_at = self._spoke_at = self._reviewed_at = -inf
+        self._wrote_at = self._spoke_at = self._looked_at = self._reviewed_at = -inf
         self._calm = False  # at the last tick
+        self._wanted: Record | None = None  # by the last review, if that found nothing amiss
+        self._lines = self.table.lines  # at that review
         self._relisted_seq = 0
         self._held: deque[HeldWrite] = deque()
         self._listed = dict.fromkeys(record.standbys, now)  # each with when it was listed
@@ -223,7 +226,7 @@ class Primary:
         self._calm = self.calm(now)
         if not self._calm:
             self._streams.pace(None, now)
-        if reviewing := now >= self._reviewed_at + NEXT_HEARTBEAT_S or not self._calm:
+        if reviewing := self._review_due(now):
             self._review(now)
         if self.serving(now) and self.occupant.open and not paused:
             self.ageing.served(now)
@@ -246,10 +249,38 @@ class Primary:
                 self.write([])
         self._streams.pace(self.membership.record.reserve if self._calm else None, now)
 
+    def _review_due(self, now: float) -> bool:
+        """Followers and record are reviewed at every tick while anything is amiss, and seldom once all is settled."""
+        if self._calm and now < self._looked_at + NEXT_HEARTBEAT_S:
+            return False
+        self._looked_at = now
+        return not self._calm or now >= self._reviewed_at + SETTLED_REVIEW_S or not self._settled(now)
+
+    def _settled(self, now: float) -> bool:
+        """Whether the record is as the last review wanted it, and nothing has happened that should change it."""
+        membership, record = self.membership, self.membership.record
+        if self._wanted != record or not membership.at_rest(now) or self.doubt.missing:
+            return False
+        if self.table.lines is not self._lines or self.notice.latest != record.notice:
+            return False
+        if record.site:  # whose acks may skip a slow standby before the cell stops being calm
+            return False
+        if self._latest_retention() != self._retention:
+            return False
+        if record.candidates != tuple(self._context.candidates) or record.former or self.former.to_merge(now):
+            return False
+        return self._untroubled(now)
+
+    def _untroubled(self, now: float) -> bool:
+        return all(follower.untroubled(now) for follower in self.in_sync.followers.values())
+
+    def _latest_retention(self) -> peer.Retention:
+        theirs = (each.condition.retention for each in self.in_sync.followers.values() if each.condition)
+        return max(self._retention, self._context.retention(), *theirs)
+
     def _review(self, now: float) -> None:
         self._reviewed_at = now
-        conditions = self._context.condition(), *(each.condition for each in self.in_sync.followers.values())
-        self._retention = max(self._retention, *(each.retention for each in conditions if each))
+        self._retention = self._latest_retention()
         self._count(now)
         to_merge = [*self.census.to_merge, *self._inheritance.awaited, *self.former.to_merge(now)]
         self.in_sync.muster(now, self._binding(), to_merge)
@@ -501,6 +532,8 @@ class Primary:
         wanted = wanted and self.former.named_in(wanted, membership.record)
         if wanted and self._rank[0] > max(wanted.term, wanted.ranked):
             wanted = replace(wanted, ranked=self._rank[0])  # for a recovery from blank disks to rank above it
+        self._wanted = wanted if self._calm and self._untroubled(now) else None
+        self._lines = self.table.lines
         membership.steer(now, wanted if may_swap else None, again=doubted)
         self.stand_in.review()
         late = [member.name for member in membership.record.standbys if member.name in in_sync.late]

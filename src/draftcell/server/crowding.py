@@ -21,15 +21,20 @@ async def follow_crowding(
 ) -> None:
     """Keep telling the part that they take of all its cores, or of the one that a front or this thread can use."""
     readings: deque[tuple[float, dict[int, float]]] = deque([(time.monotonic(), {})], maxlen=READINGS)
-    part = 1.0
+    part, cores = 1.0, usable_cores()
+    processes: dict[int, psutil.Process] = {}
     while True:
         await asyncio.sleep(CALM_EVERY_S if part < CALM_PART else EVERY_S)
         now, cpu_s = time.monotonic(), {OWN: time.thread_time()}
+        known, processes = processes, {}
         for pid in (*fronts, *workers()):
             with suppress(psutil.Error):  # it has just ended
-                cpu_s[pid] = sum(psutil.Process(pid).cpu_times()[:2])
+                processes[pid] = known.get(pid) or psutil.Process(pid)
+                cpu_s[pid] = sum(processes[pid].cpu_times()[:2])
         then, before_s = readings[0]
         readings.append((now, cpu_s))
         parts = {pid: (each - before_s.get(pid, each)) / (now - then) for pid, each in cpu_s.items()}
-        part = min(max(sum(parts.values()) / usable_cores(), *(parts.get(pid, 0.0) for pid in (OWN, *fronts))), 1.0)
+        if sum(parts.values()) >= CALM_PART:  # or else they hardly matter, and they take several files to read
+            cores = usable_cores()
+        part = min(max(sum(parts.values()) / cores, *(parts.get(pid, 0.0) for pid in (OWN, *fronts))), 1.0)
         tell(part)
