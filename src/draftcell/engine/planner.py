@@ -40,9 +40,6 @@ class Batch:
     reserved: int  # of the cache
 
 
-BUNCHED = 64
-
-
 def _jobs_of(guests: list[Guests]) -> list[Job]:
     return [guest.job for group in guests for guest in group.in_batch]
 
@@ -56,7 +53,6 @@ class BatchPlanner:
         self._prefill = prefill
         self._lender = lender
         self._drafted = 0.0  # tokens in a usual batch
-        self._had_own = False
         self._look_at, self._most_drafted = 0.0, 0
         self._prefilled_at, self._prefilled_last = 0.0, False  # with one slot
 
@@ -86,7 +82,6 @@ class BatchPlanner:
             jobs, guests, due = [], [], [NOBODY] * len(cells)
         prefills, taken = len(jobs), self._turns(cells, due, self._most_drafted, space)
         jobs += [job for _, turns in taken for _, job in turns]
-        self._had_own = len(jobs) > prefills
         if len(jobs) > prefills and not recovering:
             self._drafted += DRAFTED_SMOOTHING * (sum([len(job.draft) for job in jobs]) - self._drafted)
         guests += lender.take_offered(space)
@@ -145,11 +140,6 @@ class BatchPlanner:
             winners = (cell.controller.outbidding(space.now, lender.price) & cell.placement.ready for cell in cells)
             own = sum(int(np.count_nonzero(seats)) for seats in winners)
         share = max(ceil(slots * waiting / max(waiting + own, 1)), lender.overdue(space.now))
-        if lender.hosted and not bare and sum(cell.running for cell in cells) <= BUNCHED:
-            if self._had_own and not owed and waiting >= slots:
-                share = slots  # so this batch needs no write
-            else:
-                share = max(slots - own, min(share, lender.overdue(space.now)))
         kept = min(owed, space.tokens // 2)
         space.tokens -= kept
         guests = lender.take_due(min(slots - owed, share), space)
