@@ -18,8 +18,6 @@ from draftcell.uplink.bucket import UNORDERED_S
 
 GATHER_S = 0.05  # for a reader who has run out of text: shorter than anyone can see, and ten batches of a fast verifier
 DELIVERY_S = 2 * HEARTBEAT_S  # that a reader must still have in hand when a gathered ack is written
-SP=float(__import__('os').environ.get('SP',0))
-FEW=int(__import__('os').environ.get('FEW',0))
 SMALL_CELL = 64  # sessions. A larger one writes after each batch anyway, and its acks are better spread out.
 
 
@@ -37,10 +35,7 @@ class Acks:
         """The `legs` of a run have been gathered by their helper, so they only wait for a regular write."""
         at, save_at = stamp(now), self._outbox.pulse.save_after(now)
         for seat, order in zip(seats, orders, strict=True):
-            if order.draft_max and SP and self.running <= FEW and seat.read_until > now + SP + DELIVERY_S and seat.session is not None and not self._deadlines.leaving:
-                self.write(seat, order, now, at, awaited=False)
-                self._outbox.due_at = self._outbox.flushed_at + SP
-            elif order.draft_max or now >= seat.gather_until or seat.session is None:
+            if order.draft_max or now >= seat.gather_until or seat.session is None:
                 self.write(seat, order, now, at, SHORTEST_LEG_S * legs)
             elif legs and save_at <= seat.gather_until + TICK_S:
                 self.write(seat, order, now, at, save_at - now, awaited=False)

@@ -36,7 +36,6 @@ class Outbox:
         self.scribe = scribe
         self.pulse = pulse
         self.awaited = False  # somebody is waiting for the next write. Otherwise it may wait for a regular one.
-        self.due_at = float("inf"); self.flushed_at=0.0
         self.written_at = 0.0  # when the write that is being released began
         self._pieces: list[Piece] = []
         self._next = Release()
@@ -99,7 +98,6 @@ class Outbox:
         if self._wants_write():
             self._next.written_at, self.awaited = self._clock.time(), False
             self._held.append(self._next)
-            self.due_at, self.flushed_at = float("inf"), self._clock.time()
             pieces, self._pieces, self._next = self._pieces, [], Release()
             self._primary.write(pieces, self._release)
 

@@ -298,7 +298,7 @@ class CellScheduler:
             self.deadlines.served(seat.number for seat in gained)
             legs = lent_by is not None and self.controller.outrun[outcomes[0].seat]
             self._acks.gained(gained, self.controller.verified(now, outcomes), now, bool(legs))
-            self.outbox.when_saved(partial(self._saved, outcomes, now if self.outbox.awaited or self.outbox.due_at < inf else None), awaited=False)
+            self.outbox.when_saved(partial(self._saved, outcomes, now if self.outbox.awaited else None), awaited=False)
         for seat, session in finished:
             self._finish(seat, session, now)
         if empty:
@@ -314,18 +314,18 @@ class CellScheduler:
     def save(self, now: float) -> None:
         """Start a write, if it would release an ack or an order that some phone is waiting for."""
         self._write_orders(now)
-        if self.outbox.awaited or now >= self.outbox.due_at:
+        if self.outbox.awaited:
             self.outbox.flush()
 
     def dispatch(self, now: float) -> None:
         if self._write_orders(now):
             self.outbox.flush()
-        elif self.outbox.awaited or now >= self.outbox.due_at:
+        elif self.outbox.awaited:
             self.outbox.flush_soon(now)
 
     def next_at(self) -> float:
         """When a write or a gathered ack is due. Batches at home see to those themselves, but one may be long."""
-        return -inf if self.outbox.awaited else min(self._acks.next_at(), self.outbox.due_at+0.035)
+        return -inf if self.outbox.awaited else self._acks.next_at()
 
     def tick(self, now: float) -> None:
         self._commit(now, self._runs.overdue(now), None)
