@@ -4,7 +4,7 @@ A shaper refuses epochs below the highest that it has seen, which keeps a depose
 that the store and every disk have lost. So a primary that still leads after such a refusal numbers its shares above it.
 
 One message is unanswered at a time, and later changes are merged. So however slow the shaper, a change is in force
-within two of its answers. News that a phone has gone holds nobody up, so it rides on the next message or ping.
+within two of its answers.
 """
 
 from collections.abc import Callable, Mapping
@@ -104,10 +104,8 @@ class ShareTable:
             self._addresses[phone] = address
         else:
             del self._addresses[phone]
-        if self._link is not None and address:
+        if self._link is not None:
             self._send({}, {phone: address})
-        elif self._link is not None:
-            self._unsent_addresses[phone] = address
 
     def ask_first(self, on_inherited: Callable[[float], object]) -> None:
         """Call before the first tick. No table is sent until the shaper has been asked for the last primary's."""
@@ -127,12 +125,8 @@ class ShareTable:
         return fits
 
     def remove(self, phone: str) -> None:
-        if not self.shares.pop(phone, 0):
-            return
-        if self._link is None:
+        if self.shares.pop(phone, 0):
             self._send({phone: 0})
-        else:
-            self._unsent[phone] = 0
 
     def replace(self, shares: dict[str, int]) -> None:
         """Set the share of every seated phone."""
