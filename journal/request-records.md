@@ -46,7 +46,30 @@ A random id from the phone would have cost uplink on every ask, and phones of 0.
 **The loop was wrong by a factor of over ten.** In a worker these few calls come 30 times a second, among other work, so probably nothing of them is in the processor's caches. The 140 µs include about 30 of the timers' own.
 
 That run was `hub` cut to two cells of 400 phones, on four cores of a busy machine, with each hook timed by its thread's CPU clock. The hooks took **1.14% and 1.16% of the two workers' CPU**, and the workers are two thirds of the hub's. By the wall clock, which counts time without a core, it was 1.7% and 1.9%.
-The whole `hub` was not run. The share will grow as tokens get cheaper, since it is a cost for each request.
+The share will grow as tokens get cheaper, since it is a cost for each request.
+
+### By a profile
+
+That run had cells of 400 phones, and its timers were a fifth of what they timed. `benchmarks/logbook.py` needs no timers. It samples every process of the hub with py-spy for 60 s, and counts each sample with a frame in `logbook/`.
+Four cores cannot carry the whole `hub`, so it keeps one or two of the eight cells and as many eighths of the batch. Each cell then has its 1,000 phones and its slots. In the whole scenario a cell gives about 8,700 tokens a second.
+
+| Cells | Sampling | Tokens a second in each | Refusals | Samples in records | Part of the hub's CPU |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Without stopping the process | 8,843 | 5 | 32 | 0.33% |
+| 1 | The same | 8,000 | 0 | 32 | 0.34% |
+| 1 | The same | 8,186 | 0 | 43 | 0.46% |
+| 1 | The same | 6,858 | 18 | 40 | 0.48% |
+| 2 | The same, at 300 a second and not 200 | 3,180 | 6,770 | 78 | 0.57% |
+| 2 | Without stopping the process | 4,800 | 10,758 | 71 | 0.80% |
+| 1 | Stopping it for each sample | 4,418 | 45 | 63 | 0.90% |
+
+So records take **about 0.4% at the scenario's rate, and under 1% in every run.** So few samples leave each figure uncertain by about a fifth. The last three runs were short of cores, and a wait for a core counts as the records' time if it falls in their code.
+These hubs were one process, since a batch of 64 or less gets no workers. The figures leave out the meter's few lines, and the collection of the records' garbage. The whole `hub` has still not been profiled.
+
+I first took the records' share of the samples that py-spy calls active, and got 0.23% to 0.35%. That was too low, since a process that used 34 s of CPU had 50 s of such samples. The table gives samples times their interval, over CPU time. The first three rows and the fifth are those early runs, counted again.
+Stopping the process loses no sample, but it halved the cell's rate.
+
+### By two commits
 
 Timing the commits before and after (0837bff3) could not resolve so little:
 
