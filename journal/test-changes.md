@@ -615,3 +615,31 @@ A tester who wrote none of these read all six commits, and ran each seed that th
 | A full cell has 26 s to thin, for 22 s | The 26 s stay. Six seeds take 16.6 to 22.4 s, by when a noisy estimate first fits, so 22 s would fail two of them. But all six shed 11.8 to 12.2 seats a second, and keep over half. The test now wants 10.5 a second and half, and no newcomer after the first second. So a drain that is a sixth slower fails. |
 | The restored store, with no late swap | A new script lets the primary's swap unlist both standbys while its answer is lost, and then restores the store. No pair may serve alone, and no token may be lost. All three of its cases catch a planted server that believes a restored store. |
 | The deaf primary | A new script fails without the old fix. It also showed [that the fix was only half](bugs/deaf-primary-misleads-the-election.md#a-script-that-shows-it), and the rest is now mended. |
+
+## From d7f0669c to 37aff5e9
+
+A tester read every commit that removes or alters a line of a test, of `lab/check` or of the simulator. The tests of the three changed checkers were run, and so were five seeds.
+That tester wrote 8b00889d, 86f34986 and 00d13a5a, so those have had no second reader. The first only adds to a failure's report, the second renames a field in a stub, and the third only adds assertions and cases.
+
+### Easier
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 2f51acb7 | Three late seeds leave the expected failures, as they "now pass". No test requires that. | **311000031 of `hub` is late again at 37aff5e9,** with a wait of 2.18 s, which was not traced. The other two pass. The new expected failure is of another bug. |
+| df12977a | The judge counts a reply's age by the fastest clock that serves it. | Justified, since a server has no other. Nothing changes with true clocks, and a reply that goes 2 s early is still caught. |
+| 8f17edb7 | In a doubt, a stale copy is owed only for a retention from when that length was shown. | Justified. A whole copy within reach is owed as before, and the loss of a younger one is planted. |
+| c87b2189 | A new primary is noted up to 0.25 s early. After a drain in a fleet with a pilot, the 30 s to go home start when its replies end. | Justified. The wait ends at once if no server is finishing replies, and an overlong one is planted. The old primary's last 0.25 s of lending are now judged as its successor's. |
+| 4877a3ea | A stale standby may spare the start of a later reply, where the cell had to keep all or nothing. | Looser, by design. The cell keeps 26 of 100 tokens, and a resume beyond them gets an error. An ask for the same request was tried, and got the whole right text. |
+| 4877a3ea | The test that a cut-off primary drops its copy is gone. | Its reason was the same short copy. A test of that cut now wants the whole reply. |
+| fa65edcd | The servers between the store and the asker are told to need no age, where two had been wiped. | The assertions are the same, but the history is now planted and not made by faults. |
+
+### As strict, or stricter
+
+| Commit | Change |
+| --- | --- |
+| 993f9b0e, 33eeed60 | Renames. The syntax trees are the same but for names, and for the function that keeps the events' tags. |
+| 91d434e6, 48baee9c, a746c576, 4877a3ea | Expected failures now pass, or give way to scripts. The two seeds of lost text pass. The test of an answer that lay in a socket has only moved. |
+| 92f272e4 | A full disk may now drop a copy that a recovery went on without, but only once two other servers have it and it can be resumed. |
+
+4877a3ea changes promises, tests and the simulator's store together, but no judge. That store now gives an age of 0 for an erasure that has none, as the test of the real etcd expects.
+The title of 91d434e6 does not say that it removes an expected failure.
