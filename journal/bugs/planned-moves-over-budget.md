@@ -182,3 +182,8 @@ The gap now has 100 visits for each rider, which also allows for the phone's own
 A fixer of the pool saw late returns to such a home in `chaos`, at d6230576: 3.95 s in the `third` fleet of seed 77001315, and 2.4 s in the `hub` of 60005946. They were not traced, and are open.
 
 At 44cbeef1 the first passed, and the second waited 2.14 s. Both pass since c32d1410 changed when servers wake, and `tests/sim/test_open_seeds.py` now runs them as a plain test. No fix was aimed at them, so the cause may remain.
+
+It does remain. At 4877a3ea the second seed waits 2.4 s again, and it was traced. The home's verifier has one slot and takes 0.6 s a batch, and one worker's cell nearly fills it.
+The other worker's share is a third, but a slice cannot have less than one slot, and `VerifierOwner.terms` prices that slice as one batch. So that worker reports room for two sessions, and its cell returns. Four riders then take 2.4 s a round.
+Pricing the slice by the share is not enough, as a worker always counts one seat. The home must be asked about the round of all its workers. That was not built.
+The seed has left the plain test, since any shift decides it. A test of those terms is expected to fail in its place.

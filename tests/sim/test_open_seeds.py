@@ -1,6 +1,7 @@
 """Seeds of `chaos` that have failed. A run shifts with any change to the core, so one seed's passing proves little."""
 
 import pytest
+from verifier.test_owner import Station
 
 from draftcell.lab.sim.chaos import run_seed
 from draftcell.lab.sim.world import LateError
@@ -27,7 +28,16 @@ def test_a_worker_whose_text_needs_over_half_of_the_cache_is_not_passed_over_for
 
 
 def test_a_cell_keeps_its_times_although_its_homes_verifier_is_lastingly_slow():
-    keep_their_times({60005946: "hub", 77001315: "third"})
+    keep_their_times({77001315: "third"})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="planned-moves-over-budget.md")
+def test_a_worker_that_a_cell_is_returning_to_counts_on_no_more_turns_than_its_share():
+    """As in seed 60005946 of `hub`, which is late or not as its run shifts."""
+    owner = Station(2, max_batch=1, fixed_ms=100).owner
+    owner.terms(0, WorkerDemand(sessions=3))
+    terms = owner.terms(1, WorkerDemand(coming=1))
+    assert terms.slots / terms.costs_s[0] <= 1.1 * terms.share / 0.1
 
 
 def test_a_hub_that_admits_new_replies_gives_each_of_its_cells_one(monkeypatch):
