@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import threading
+import weakref
 from contextlib import asynccontextmanager, closing
 from functools import partial
 
@@ -12,8 +13,13 @@ from client.stub_cell import Peer, in_loop
 from gateway.test_forgetting import ASK
 from gateway.test_gateway import serving
 
-from draftcell.gateway import events, readers, turnstile
-from draftcell.models.replies import Delta
+from draftcell.client import Client
+from draftcell.client.links import Links, ServerLink
+from draftcell.client.phone import Phone
+from draftcell.client.session import PhoneSession
+from draftcell.gateway import events, readers, riders, turnstile
+from draftcell.models.replies import CallReader, Delta
+from draftcell.models.standin.words import Words
 from draftcell.protocol import phone as wire
 
 
@@ -133,3 +139,32 @@ async def test_the_loop_stands_still_neither_for_a_slow_body_nor_for_those_behin
     asyncio.get_running_loop().call_soon(loop_turned.set)
     await reader.run(lambda: None)
     assert await slow
+
+
+@in_loop
+async def test_a_rider_who_is_let_go_is_freed_with_her_replies_and_with_no_collection(monkeypatch):
+    monkeypatch.setattr(riders, "MOST_RIDERS", 1)
+    kinds = riders.GatewayRider, Client, Phone, Links, ServerLink, PhoneSession, CallReader
+
+    def make(credential):
+        return Client(cell.urls, credential, text=Words(), remember=False)
+
+    async with serving(riders=partial(riders.Riders, make, 5)) as (cell, sdk):
+        before = [each for each in gc.get_objects() if type(each) in kinds]
+        gc.disable()
+        try:
+            ada = sdk.with_options(api_key="ada")
+            await ada.responses.create(**ASK)
+            cell.stall_at = 2
+            async with await ada.responses.create(**ASK, stream=True) as stream:
+                await anext(stream)
+                hers = weakref.WeakSet(each for each in gc.get_objects() if type(each) in kinds and each not in before)
+                assert {type(each) for each in hers} == set(kinds)
+            cell.stall_at = None
+            await ada.responses.create(**ASK)
+            await sdk.with_options(api_key="bo").responses.create(**ASK)
+            async with asyncio.timeout(20):
+                while hers:  # a timer may hold her phone for a second
+                    await asyncio.sleep(0.05)
+        finally:
+            gc.enable()

@@ -280,6 +280,7 @@ class Reply(Listener):
     def ended(self, error: ClientError | None) -> None:
         self._error = error
         self._patience.cancel()
+        self._session.drop_listener()
         self._news.set()
 
     def _wait(self) -> Awaitable[object]:
@@ -622,6 +623,7 @@ class Client:
         self._closed = True
         if self._reply is not None:
             self._reply.cancel(UnavailableError("the client was closed"))
+        self._reply = None
         self._phone.close()
         self._stop_locating()
 

@@ -54,7 +54,7 @@ class Drafting(ABC):
         self._clock = clock
         self._pace = pace
         self._request = request
-        self._grew = grew
+        self.grew = grew
         self._broken = False
         self._may_rest = True
         self._stamp = 0
@@ -268,7 +268,7 @@ class Chain(Drafting):
         self._tokens.append(token)
         if self._start + len(self._tokens) >= self._send_at:
             self._send(now)
-        self._grew()
+        self.grew()
 
     def _send(self, now: float) -> None:
         start = self._start

@@ -9,6 +9,7 @@ A phone that hears nobody suspects its radio. It dials the primary again *beside
 """
 
 import random
+import weakref
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -288,6 +289,10 @@ class Links:
         for line in self._all():
             line.link.close()
         self._lines, self._aside, self._beside = {}, {}, None
+        # Each of these refers back to it. Only a call that the owner is making could still reach the owner.
+        self._last_primary, self.pacer = None, Pacer(self._clock, lambda data: None)
+        if not isinstance(self._owner, weakref.ProxyType):
+            self._owner = weakref.proxy(self._owner)
 
     # What comes down a link.
 

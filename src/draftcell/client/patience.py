@@ -9,6 +9,10 @@ from draftcell.net.clock import RealClock
 from draftcell.ports import Clock
 
 
+def _nothing() -> bool:
+    return False
+
+
 class Patience:
     """Calls `give_up` once it has waited for `seconds`. It waits in short steps, and a late one counts as no longer."""
 
@@ -17,7 +21,7 @@ class Patience:
         clock: Clock,
         seconds: float,
         give_up: Callable[[], object],
-        excused: Callable[[], bool] = lambda: False,
+        excused: Callable[[], bool] = _nothing,
     ) -> None:
         self.left_s = self._seconds = seconds
         self._clock = clock
@@ -34,7 +38,9 @@ class Patience:
         return seconds < (self._seconds if self._renewed else self.left_s)
 
     def cancel(self) -> None:
+        """It also lets go of its callbacks, whose owner usually holds it."""
         self._timer.cancel()
+        self._give_up, self._excused = _nothing, _nothing
 
     def _step(self) -> None:
         self._step_s = min(self.left_s, TICK_S)

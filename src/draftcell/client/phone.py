@@ -207,8 +207,11 @@ class Phone:
             self.links.need(not session.over)
 
     def close(self) -> None:
+        """It leaves no cycle, so that a gateway's phones are freed with no collection, which would stop all others."""
         self.cancel()
         self.links.close()
+        self._latest = None
+        self.told, self.astray = lambda kept: None, lambda: None
 
     def vanish(self) -> None:
         """Stop as a phone with a flat battery does, without a word."""
@@ -227,17 +230,17 @@ class Phone:
                     self._deny(reason, not self._begun)
                 give_up(reason)
 
-        def fetch_again(source: Renewable) -> None:
-            if line in self.links.ungreeted:
-                self._clock.call_at(self._clock.time() + REDIAL_S, partial(fetch_again, source))
-                if self._begun and self.links.primary is None:
-                    source.fetch(self._greet_with, lambda _: None)
-
         if isinstance(credential, str):
             self._greet_with(credential)
         else:
-            self._clock.call_at(self._clock.time() + REDIAL_S, partial(fetch_again, credential))
+            self._clock.call_at(self._clock.time() + REDIAL_S, partial(self._fetch_again, line, credential))
             credential.fetch(self._greet_with, lacks_token)
+
+    def _fetch_again(self, line: ServerLink, source: Renewable) -> None:
+        if line in self.links.ungreeted:
+            self._clock.call_at(self._clock.time() + REDIAL_S, partial(self._fetch_again, line, source))
+            if self._begun and self.links.primary is None:
+                source.fetch(self._greet_with, lambda _: None)
 
     def _greet_with(self, token: str) -> None:
         """A token goes to every link that waits, since a slow function may answer only after the asker is gone."""

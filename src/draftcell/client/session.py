@@ -249,6 +249,11 @@ class PhoneSession:
         self.draft.stop()
         self._links.need(False)
 
+    def drop_listener(self) -> None:
+        """For one that holds this session, once it is over. The two would otherwise be a cycle, with their text."""
+        self._listener = Listener()
+        self.draft.grew = self._listener.drafted
+
     def _note_shown(self) -> bool:
         """Put the text that the app has in the reply's place. False if an earlier ask gave it more."""
         place, shown = self._place, self.shown

@@ -148,7 +148,7 @@ class Tree(Drafting):
             self._add(path, self._worths[path])
         self._send_if_due(now)
         self._draft_on()
-        self._grew()
+        self.grew()
 
     def _send_if_due(self, now: float) -> None:
         order, since = self._order, self._steps - self._sent_at

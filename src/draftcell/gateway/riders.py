@@ -8,6 +8,7 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import ExitStack, asynccontextmanager, contextmanager
+from dataclasses import dataclass
 from http import HTTPStatus
 
 from aiohttp import web
@@ -30,21 +31,32 @@ SWEEP_EVERY_S = 5.0
 MakeClient = Callable[[str | TokenSource], Client]
 
 
+@dataclass
+class LatestToken:
+    """What a rider shares with her phone. If the phone referred to her, only a collection could free them."""
+
+    text: str
+
+    def get(self) -> str:
+        return self.text
+
+
 class GatewayRider:
     """Owns one rider's phone. It dials with the token of her latest request, so it outlasts any one token."""
 
     def __init__(self, name: str, token: str, make: MakeClient, wait_s: float) -> None:
-        self.name, self.token = name, token
-        self.client = make(lambda: self.token)
-        self.pool = PhonePool(lambda number: self.client, 1, MOST_WAITING, wait_s)
+        self.name = name
+        self._token = LatestToken(token)
+        self.client = client = make(self._token.get)
+        self.pool = PhonePool(lambda number: client, 1, MOST_WAITING, wait_s)
         self.requests = 0  # under way
         self.seen_at = time.monotonic()
         self._readers: dict[bytes, web.Request] = {}  # by the name of the reply that each is reading
 
     def use(self, token: str) -> None:
         """Her phone may be dialling with an expired token just now, to ask about her stored responses."""
-        if token != self.token:
-            self.token = token
+        if token != self._token.text:
+            self._token.text = token
             self.client.token_changed()
 
     @contextmanager

@@ -49,7 +49,7 @@ class CallReader:
         self._text_may_lead = text_may_lead
         self._thought = ThoughtReader(thinking)
         self._all_text = text_may_lead and thinking == Thinking.NONE and not (has_tools or stop)
-        self._step = self._read_text
+        self._step = CallReader._read_text  # not bound, which would make a cycle
         self._held = ""
         # Not lists of pieces: a gateway's collector would walk one for each token of each of its streams.
         self._content, self._reasoning = io.StringIO(), io.StringIO()
@@ -57,12 +57,13 @@ class CallReader:
     @property
     def whole(self) -> bool:
         """Whether there is a call, and every call is complete."""
-        return bool(self.calls) and self._step == self._read_head and not self._held.lstrip(" \n").startswith(OPEN)
+        between_calls = self._step == CallReader._read_head
+        return bool(self.calls) and between_calls and not self._held.lstrip(" \n").startswith(OPEN)
 
     @property
     def at_rest(self) -> bool:
         """Whether the reply could end here: in free text, or after a whole call."""
-        in_text = self._text_may_lead and self._step in (self._read_text, self._skip)
+        in_text = self._text_may_lead and self._step in (CallReader._read_text, CallReader._skip)
         return self.whole or (in_text and not self._thought.under_way)
 
     @property
@@ -79,7 +80,7 @@ class CallReader:
     def flush(self, cut_short: bool = False) -> list[Delta]:
         """Text that was held back. A reply that was `cut_short` loses only an end that may begin a marker."""
         pieces = self._read(*self._thought.flush(cut_short))
-        if self._step == self._read_text and self._text_may_lead:
+        if self._step == CallReader._read_text and self._text_may_lead:
             end = min((self._held.index(stop) for stop in self._stop if stop in self._held), default=None)
             pieces.append(Delta((self._take_until(*self._markers) if cut_short else self._held)[:end]))
         return self._give(pieces)
@@ -98,27 +99,27 @@ class CallReader:
         pieces = [Delta("", reasoning=thought)]
         while True:
             step = self._step
-            pieces.append(step())
+            pieces.append(step(self))
             if self._step == step:
                 return pieces
 
     def _read_text(self) -> Delta:
         may_open = bool(self._markers) and OPEN.startswith(self._held[: len(OPEN)])
         if self._held and not (self._text_may_lead or may_open):
-            self._step = self._read_answer
+            self._step = CallReader._read_answer
             return Delta("")
         text = self._take_until(*self._markers, *self._stop)
         may_open = bool(self._markers) and OPEN.startswith(self._held)
         if self._held.startswith(self._markers):
-            self._step = self._skip
+            self._step = CallReader._skip
         elif self._held.startswith(self._stop) and not may_open:
-            self.stopped, self._may_call, self._step = True, False, self._skip
+            self.stopped, self._may_call, self._step = True, False, CallReader._skip
         return Delta(text)
 
     def _skip(self) -> Delta:
         self._take_until(OPEN)
         if self._may_call and self._held.startswith(OPEN):
-            self._step = self._read_head
+            self._step = CallReader._read_head
         return Delta("")
 
     def _read_answer(self) -> Delta:
@@ -129,7 +130,7 @@ class CallReader:
         """After a call, anything but another is only the model's way to end its reply."""
         if (head := _HEAD.match(self._held)) is None:
             return Delta("")
-        self._held, self._step = self._held[head.end() :], self._read_arguments
+        self._held, self._step = self._held[head.end() :], CallReader._read_arguments
         self.calls.append(ToolCall(json.loads(head[1]), ""))
         return Delta("", len(self.calls) - 1, self.calls[-1].name)
 
@@ -137,7 +138,7 @@ class CallReader:
         text, call = self._take_until(CLOSE), self.calls[-1]
         self.calls[-1] = ToolCall(call.name, call.arguments + text)
         if self._held.startswith(CLOSE):
-            self._held, self._step = self._held.removeprefix(CLOSE), self._read_head
+            self._held, self._step = self._held.removeprefix(CLOSE), CallReader._read_head
         return Delta(text, len(self.calls) - 1)
 
     def _take_until(self, *markers: str) -> str:

@@ -72,5 +72,6 @@ class RealTimer:
             self._clock.run_timer(self._call)
 
     def _call(self) -> None:
-        if self._callback is not None:
-            self._callback()
+        callback, self._callback = self._callback, None  # asyncio's handle keeps this timer in a cycle
+        if callback is not None:
+            callback()

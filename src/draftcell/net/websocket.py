@@ -210,7 +210,8 @@ class WebSocketNetwork:
         self._within_s = within_s
 
     def dial(self, url: str, receiver: Receiver) -> WebSocketLink:
-        link = WebSocketLink(lambda _: receiver, BETWEEN_SERVERS_BYTES)
+        unattached = [receiver]  # given up when it is attached, or the two would stay a cycle after the link's end
+        link = WebSocketLink(lambda _: unattached.pop(), BETWEEN_SERVERS_BYTES)
         link.dialling = asyncio.get_running_loop().create_task(self._connect(url, link))
         return link
 
