@@ -376,7 +376,8 @@ class Service:
         slower = any(far_slower(own, each.condition) for each in self.handover.successors.listed)
         pressed = stalls.crawling and wait_s > LONGEST_WAIT_S and (stalls.lost_s > LONGEST_WAIT_S or slower)
         if resources.shortage.swamped_s >= 0:  # or else another cell has just left, which may be enough
-            pressed |= stalls.bogged and slower and wait_s > ABSENT_S  # it might have no second tick in time
+            # Its next tick will be as late as this one at least, and so might not come in time.
+            pressed |= stalls.bogged and slower and wait_s + LATE_S > ABSENT_S
         return pressed or (due and not rides_out(stalls.late_s, stalls.lost_s, round_s, cpu.rest_s))
 
     def _siblings(self) -> list[CellSettings]:
