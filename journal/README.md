@@ -68,6 +68,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [Runs: one turn for several batches](runs.md)
 - [The figures of 0.7.0](figures-0.7.0.md)
 - [Calm servers: wake-ups that follow the work](calm-servers.md)
+- [Flat profiles: a last search for CPU](flat-profiles.md)
 - [A hub: workers, and one owner of the verifier](hub.md)
 - [Why `hub-lost` falls short](two-hubs.md)
 - [CPU in admission](cpu-in-admission.md)

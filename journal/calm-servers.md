@@ -94,4 +94,4 @@ Writes are about a third of its CPU, so that should save an eighth of it, for 1.
 
 ## What is left
 
-A helper's answer for each loan is still handled by itself, with several NumPy calls. The shaper gets over four messages for each ask. A phone that drafts needs each ack at once, so `uneven-line` still writes after every batch. No native code has been tried.
+A helper's answer for each loan is still handled by itself, with several NumPy calls. The shaper gets over four messages for each ask. A phone that drafts needs each ack at once, so `uneven-line` still writes after every batch. [A later search](flat-profiles.md) found little more.

@@ -88,6 +88,7 @@ It does not cover a primary that is slowed beside sound standbys. They could not
 
 `tests/sim/test_shedding.py` has the first fix. In `tests/sim/test_starved_servers.py`, `test_a_server_that_has_seated_all_it_would_rides_out_the_loss_of_two_thirds_of_its_cpu` had a wait of 3.8 s without the second.
 In `test_they_do_so_when_it_loses_still_more_at_once` the primary becomes 150 to 225 times slower. That used to fail. It passes since one very late tick is now enough for a handover, if the primary's own work caused it, riders are waiting and a standby is far quicker.
+They need to have waited [only 0.7 s](../flat-profiles.md#wrong-guesses), since the next tick will be late too.
 
 One case of `test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them` is expected to fail too, since 0.7.0. Every server becomes 33 times slower. In 0.6.0's design its longest wait was 1.91 to 2.12 s over eight seeds, and the test's seed passed.
 A turn now costs about 2% more calls, and the waits are 1.93 to 2.24 s. With 14% more CPU, all eight pass.
