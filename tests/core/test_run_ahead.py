@@ -169,3 +169,29 @@ def test_a_session_that_has_gone_elsewhere_gets_no_slot_that_comes_free_later():
     server.run(6)
     assert server.longest_verdict > 1 and any(len(jobs) < 16 for jobs, _ in server.batches)
     assert not any(job.session == gone.entry.key for jobs, _ in server.batches for job in jobs)
+
+
+def test_two_turns_at_one_position_get_the_same_token_of_a_reply_that_has_ended_ahead():
+    """A session is in a running batch and in a queued one after its phone has left and resumed."""
+    server, verdicts = Server(0.004), []
+    for seed, max_tokens in enumerate((6, 99, 99)):
+        server.open(seed, max_tokens)
+
+    def turn(*sessions, ahead=0):
+        space, texts = Space(server.world.now, 16, 10**6), [server.texts[each] for each in sessions]
+        jobs = [Job(each.entry.key, each.request, each.tokens, len(each.tokens), [], ahead=ahead) for each in texts]
+        assert all(server.prefill.cache.check(text, job, 10**6, space) for text, job in zip(texts, jobs, strict=True))
+        server.runner.ahead.gap_s = 0.004
+        server.runner.run_ahead(True)
+        server.runner.submit(jobs, space.reserved, lambda verified: verdicts.append(verified.verdicts[0].tokens))
+
+    reply = server.texts[b"0"].tokens
+    for ahead in 0, MOST_AHEAD:
+        turn(b"0", ahead=ahead)
+        server.run(0.1)
+        reply.extend(verdicts.pop())
+    assert [job.position for jobs, _ in server.batches for job in jobs] == [0, 1, 2, 3, 4, 5]
+    turn(b"0", b"1")
+    turn(b"0", b"2")
+    server.run(0.1)
+    assert verdicts == [target_reply(1, server.texts[b"0"].request)[2:3]] * 2

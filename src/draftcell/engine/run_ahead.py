@@ -42,17 +42,17 @@ class Run:
     spent_s: float = 0.0
     stopped: bool = False  # its reply has ended, or its last batch gave nothing or spent time on a grammar
     until: float = 0.0  # after which it has no extra turn, since its session may have gone to another verifier
-    in_batch: bool = False
+    owed: bool = True  # a planned turn waits for its next tokens, so no other turn may have them
     dropped: bool = False
 
     def goes_on_with(self, job: Job) -> bool:
         """Whether that job asks for the next token of this text. The cache is told to forget a text that changes."""
         bare = job.check and not job.draft and not job.prefill
         follows = job.position == self.given and job.cached == self.prompt_tokens + self.given
-        return bare and follows and not self.in_batch
+        return bare and follows and not self.owed
 
     def next_job(self) -> Job:
-        self.in_batch, length = True, len(self.reply)
+        length = len(self.reply)
         return Job(self.session, self.request, self.reply, length, [], CHAIN, self.prompt_tokens + length)
 
 
@@ -152,6 +152,7 @@ class RunAhead:
         if (run := self._runs.get(job.session)) is not None:
             if run.goes_on_with(job):
                 self._ready.pop(run, None)
+                run.owed = True
                 return run
             self._drop(job.session)
         if not (job.ahead and self.room):
@@ -193,7 +194,7 @@ class RunAhead:
 
     def _extend(self, run: Run, verdict: Verdict) -> None:
         run.reply.fromlist(verdict.tokens)
-        run.finish, run.spent_s, run.in_batch = verdict.finish, run.spent_s + verdict.spent_s, False
+        run.finish, run.spent_s = verdict.finish, run.spent_s + verdict.spent_s
         run.stopped = bool(verdict.finish or verdict.spent_s or not verdict.tokens)
         if not run.dropped:
             self._ahead += len(verdict.tokens)
@@ -218,8 +219,8 @@ class RunAhead:
 
     def _give(self, run: Run, job: Job, now: float) -> Verdict:
         """Its next tokens. The end of the reply comes with the last."""
-        tokens = run.reply[run.given : run.given + 1 + job.ahead].tolist()
-        run.given += len(tokens)
+        tokens = run.reply[job.position : job.position + 1 + job.ahead].tolist()
+        run.given, run.owed = job.position + len(tokens), False
         left = len(run.reply) - run.given
         verdict = Verdict(tokens, Finish.NOT_YET if left else run.finish, run.spent_s)
         run.spent_s, run.until = 0.0, now + LEG_S
