@@ -5,8 +5,10 @@
 Every machine needs the package and NTP, and the first three need `etcd`. `--data` must be new or empty. The secret is
 any 32 bytes of text. Nothing is encrypted, so use a private network.
 
-A zone's servers share a machine, with their cells' shapers and phones. Machine 0 says when to start, gathers the
-histories, and writes history.jsonl and report.json to `--out`, as `draftcell bench` does. The others write only logs.
+A zone's servers share a machine, with their cells' shapers and phones. Each machine first measures itself, and the
+heaviest zones get the strongest. etcd has its three to itself if there is another for each zone and each hub.
+Machine 0 says when to start, gathers the histories, and writes history.jsonl and report.json to `--out`, as
+`draftcell bench` does. The others write only logs.
 Faults must be kills that name `servers` of one zone. `station_round_trip_ms` is left to the network.
 """
 
@@ -20,11 +22,13 @@ import sys
 import tarfile
 import time
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
 import aiohttp
 import msgspec
+import psutil
 from aiohttp import web
 
 from draftcell.errors import UserError
@@ -44,8 +48,9 @@ from draftcell.net.clock import RealClock
 from draftcell.net.process import prepare
 from draftcell.settings import ControlSettings
 
-SERVER_CORES, VERIFIER_CORES, ASK_CORE_S, ETCD_CORES = 0.08, 0.5, 0.03, 1.0  # only to even the machines out
-SAMPLE_EVERY_S, LOOK_WITHIN_S, AIM_S = 5.0, 5.0, 1.0
+# These only even the machines out. They are from journal/storm-on-many-machines.md.
+SERVER_CORES, VERIFIER_CORES, HUB_CORES, ASK_CORE_S, ETCD_CORES = 0.22, 0.25, 2.0, 0.027, 1.0
+MEASURE_S, SAMPLE_EVERY_S, LOOK_WITHIN_S, AIM_S = 3.0, 5.0, 5.0, 1.0
 USAGE_FILE = "usage.json"
 
 
@@ -53,28 +58,44 @@ class Used(msgspec.Struct):
     processes: list[ProcessReport]
     series: dict[str, Series]
     problems: list[str]
+    idle_percent: list[float]  # of the whole machine, between one sample and the next
 
 
 def say(text):
     print(time.strftime("%H:%M:%S"), text, flush=True)
 
 
-def place(scenario, hosts, etcd_hosts):
-    """Each server's host. The heaviest zone goes first, to the machine that has least so far.
+def count_loops(seconds):
+    loops, end = 0, time.monotonic() + seconds
+    while time.monotonic() < end:
+        {number: str(number) for number in range(10_000)}
+        loops += 1
+    return loops
+
+
+def measure_strength():
+    """Loops of Python that all cores make together. Virtual machines of one size have differed threefold."""
+    cores = len(os.sched_getaffinity(0))
+    with ProcessPoolExecutor(cores) as pool:
+        return sum(pool.map(count_loops, [MEASURE_S] * cores))
+
+
+def place(scenario, strengths, etcd_hosts):
+    """Each server's host. The heaviest zone goes first, to the strongest of the machines that are least full so far.
 
     A hub is placed apart from its zone, since its crowd may need a whole machine.
     """
+    hubs = {station.server for station in scenario.stations if len(station.cells or ()) > 1}
     zones = {number: number for number in range(scenario.servers)}
-    stations = [station for station in scenario.stations if len(station.cells or ()) < 2]
-    zones |= {station.server: station.zone for station in stations if station.zone}
+    zones |= {each.server: each.zone for each in scenario.stations if each.zone and each.server not in hubs}
     cores, homes = Counter(), scenario.homes
     for number, zone in zones.items():
-        cores[zone] += SERVER_CORES + VERIFIER_CORES * has_verifier(scenario, number)
+        cores[zone] += SERVER_CORES + VERIFIER_CORES * has_verifier(scenario, number) + HUB_CORES * (number in hubs)
     for cell, phones in scenario.phone_counts.items():
         cores[zones[homes[cell]]] += ASK_CORE_S * phones / scenario.duration_s
-    loads, chosen = {host: ETCD_CORES * (host in etcd_hosts) for host in hosts}, {}
+    loads, chosen = {host: ETCD_CORES * (host in etcd_hosts) for host in strengths}, {}
     for zone, needed in cores.most_common():
-        chosen[zone] = min(loads, key=loads.get)
+        chosen[zone] = min(loads, key=lambda host: (loads[host] / strengths[host], -strengths[host]))
         loads[chosen[zone]] += needed
     return [chosen[zone] for zone in zones.values()]
 
@@ -86,12 +107,12 @@ def has_verifier(scenario, number):
 class Machine:
     """Owns this machine's processes. All machines write the same site, so none needs to be copied."""
 
-    def __init__(self, options, children):
+    def __init__(self, options, children, strengths):
         self.options, self.children, self.host = options, children, options.hosts[options.index]
         self.scenario, self.histories = load_scenario(options.scenario), options.data / "histories"
         self.histories.mkdir(parents=True)
         self.etcd_hosts = options.hosts[:3] if len(options.hosts) >= 3 else options.hosts[:1]
-        self.server_hosts = place(self.scenario, options.hosts, self.etcd_hosts)
+        self.server_hosts = place(self.scenario, strengths, self.etcd_hosts)
         for fault in self.scenario.faults:
             if fault.kind != "kill" or len({self.server_hosts[number] for number in fault.servers or ()}) != 1:
                 raise UserError("a fault must be a kill that names `servers` of one zone")
@@ -140,9 +161,12 @@ class Machine:
         own = [fault for fault in self.scenario.faults if self.server_hosts[fault.servers[0]] == self.host]
         faults = asyncio.gather(*(self._kill(fault, start) for fault in own))
         await asyncio.sleep(start - time.time())
+        idle_percent = []
+        psutil.cpu_times_percent()  # each call covers the time since the last
         while (t := time.time() - start) < self.scenario.duration_s:
             usage.sample(t)
             await asyncio.sleep(min(SAMPLE_EVERY_S, self.scenario.duration_s - t))
+            idle_percent.append(psutil.cpu_times_percent().idle)
         usage.sample(t)
         for part in phones.values():
             await part.ended()
@@ -150,7 +174,8 @@ class Machine:
         ended = [child for child in self.children.all if not child.running]
         failed = [child for child in ended if child.wanted or child.process.returncode]
         problems = [f"{child.name} stopped by itself: {child.last_words()}" for child in failed]
-        (self.histories / USAGE_FILE).write_bytes(msgspec.json.encode(Used(usage.totals(), usage.series(), problems)))
+        used = Used(usage.totals(), usage.series(), problems, idle_percent)
+        (self.histories / USAGE_FILE).write_bytes(msgspec.json.encode(used))
 
     async def _kill(self, fault, start):
         names, keys = [f"s{number}" for number in fault.servers], {"kind": "kill", "servers": fault.servers}
@@ -185,12 +210,13 @@ class Meeting:
 
     def __init__(self, options):
         self.options = options
-        self.arrived = {step: set() for step in ("started", "played", "packed")}
+        self.arrived = {step: set() for step in ("measured", "started", "played", "packed")}
+        self.strengths = dict.fromkeys(options.hosts)  # in the same order for all, since that settles ties
         self.answers = {step: asyncio.get_running_loop().create_future() for step in self.arrived}
 
     async def listen(self):
         app = web.Application()
-        app.router.add_post("/{step:started|played|packed}/{index:[0-9]+}", self._arrive)
+        app.router.add_post("/{step:measured|started|played|packed}/{index:[0-9]+}", self._arrive)
         await (runner := web.AppRunner(app, access_log=None)).setup()
         await web.TCPSite(runner, "0.0.0.0", self.options.port).start()
         return runner
@@ -199,7 +225,9 @@ class Meeting:
         if not hmac.compare_digest(request.headers.get("Secret", "").encode(), self.options.secret.encode()):
             raise web.HTTPForbidden
         step, index = request.match_info["step"], int(request.match_info["index"])
-        if step == "packed":
+        if step == "measured":
+            self.strengths[self.options.hosts[index]] = int(await request.text())
+        elif step == "packed":
             with (self.options.data / f"from{index}.tgz").open("wb") as file:
                 async for chunk in request.content.iter_any():
                     file.write(chunk)
@@ -214,29 +242,32 @@ class Meeting:
             await asyncio.sleep(0.2)
 
 
-async def take_part(machine):
-    options = machine.options
+async def reach(options, step, body=None):
+    """Returns machine 0's answer. At the first step, that machine may not be listening yet."""
+    url, deadline = f"http://{options.hosts[0]}:{options.port}/{step}/{options.index}", time.time() + options.within_s
+    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(), raise_for_status=True) as http:
+        while True:
+            try:
+                async with http.post(url, data=body, headers={"Secret": options.secret}) as response:
+                    return await response.json()
+            except aiohttp.ClientConnectorError:
+                if step != "measured" or time.time() > deadline:
+                    raise
+                await asyncio.sleep(1)
 
-    async def reach(step, file=None):
-        url, deadline = (
-            f"http://{options.hosts[0]}:{options.port}/{step}/{options.index}",
-            time.time() + options.within_s,
-        )
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(), raise_for_status=True) as http:
-            while True:
-                try:
-                    async with http.post(url, data=file, headers={"Secret": options.secret}) as response:
-                        return await response.json()
-                except aiohttp.ClientConnectorError:
-                    if step != "started" or time.time() > deadline:
-                        raise
-                    await asyncio.sleep(1)
 
+async def take_part(options, machine):
     machine.start()
-    await machine.play(await reach("started"))
-    await reach("played")
+    await machine.play(await reach(options, "started"))
+    await reach(options, "played")
     with (await machine.pack()).open("rb") as file:
-        await reach("packed", file)
+        await reach(options, "packed", file)
+
+
+async def share_strengths(meeting):
+    await meeting.all_have("measured", meeting.options.within_s)
+    say(f"strengths: {meeting.strengths}")
+    meeting.answers["measured"].set_result(meeting.strengths)
 
 
 async def direct(machine, meeting):
@@ -291,23 +322,30 @@ def judge(options, scenario, start, problems):
     report.processes = [process for each in used for process in each.processes]
     series = {name: points for each in used for name, points in each.series.items()}
     report.extra |= {"seed": scenario.seed, "torn_lines": torn, "usage": series}
+    report.extra["idle_percent"] = {host: each.idle_percent for host, each in zip(options.hosts, used, strict=True)}
     write_report(report, options.out / "report.json")
     print_summary(report)
     say(f"cores by machine: {[round(sum(p.cpu_percent for p in each.processes) / 100, 1) for each in used]}")
+    say(f"percent idle by machine, in its worst sample: {[round(min(each.idle_percent)) for each in used]}")
     names = [f"s{number}" for number in range(scenario.servers) if has_verifier(scenario, number)]
     percent, name = max((max(series[name].cpu_percent), name) for name in names)
     say(f"the busiest main process with a verifier was {name}, at {percent:.0f}% of a core in its worst sample")
     return report.held
 
 
-async def run(options):
+async def run(options, strength):
+    measured = reach(options, "measured", str(strength))
+    if options.index == 0:
+        runner = await (meeting := Meeting(options)).listen()
+        strengths, _ = await asyncio.gather(measured, share_strengths(meeting))
+    else:
+        strengths = await measured
     with closing(Children(options.out / "process-logs")) as children:
-        machine = Machine(options, children)
+        machine = Machine(options, children, strengths)
         async with machine.cluster.admin:
             if options.index > 0:
-                return await take_part(machine)
-            runner = await (meeting := Meeting(options)).listen()
-            _, outcome = await asyncio.gather(take_part(machine), direct(machine, meeting))
+                return await take_part(options, machine)
+            _, outcome = await asyncio.gather(take_part(options, machine), direct(machine, meeting))
             await runner.cleanup()
             return machine.scenario, *outcome
 
@@ -330,7 +368,7 @@ if __name__ == "__main__":
     prepare()
     interruptible()
     try:
-        result = asyncio.run(run(given))
+        result = asyncio.run(run(given, measure_strength()))
     except UserError as error:
         sys.exit(f"machines.py: {error}")
     sys.exit(given.index == 0 and not judge(given, *result))

@@ -94,3 +94,9 @@ The rooms' machines were over half idle, and most districts' machines had under 
 - The question named the verifiers and etcd. Once polls were cheap, a station's own cost mattered more: about a fifth of a core for four asks a second.
 
 The next run should give each district 8 cores, keep etcd apart, and profile a station early and late.
+
+## The second question
+
+Does 99% hold when no machine is short of CPU, how many cores does that take, and why did the fleet not recover? One machine cannot say, since the day takes about 100 cores.
+
+In the third run's calm part, a station's main process took 12.6% of a core, and 0.9% more for each ask a second. A district's machine was busy for 2 to 4 cores, and a room's for 3. So each district gets 6 or 8 cores, and etcd gets machines of its own. `machines.py` now measures every machine first, and gives the heaviest zones the strongest.
