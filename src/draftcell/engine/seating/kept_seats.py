@@ -30,16 +30,18 @@ class KeptSeats(Clerk):
         self._reserves = desk.scheduler.controller.reserves
         self._left_out: dict[str, bytes] = {}  # the recent sessions that it could inherit no seat for, by phone
         self._missing: dict[str, Missing] = {}  # by phone, the last to ask at the end
+        self._departed_freed = False
 
     def inherit(self, now: float) -> None:
         """Keep seats for the phones that the last primary was serving, so that new sessions cannot take them."""
         age_s, seats = self._table.age_s, self._seats
         # Finished replies count too, since their last acks may have been lost, even with an earlier primary.
         recent = [session for session in self._table.recent(int(SEAT_KEPT_S)) if not session.left]
+        spare_seats = self._reserves.most_seats if seats.table.url else 0  # only a shaper can say who has left
         for session in sorted(recent, key=lambda session: (bool(session.finish), age_s(session.touched))):
             # Most of those phones have given up their seats, and a thin uplink has no shares to spare for them.
             long_over = session.finish and age_s(session.touched) > LIVE_S
-            most_seats = self._reserves.most_seats if long_over else MAX_ADMITTED if session.finish else MAX_SEATS
+            most_seats = spare_seats if long_over else MAX_ADMITTED if session.finish else MAX_SEATS
             if session.head.phone not in seats.by_phone:
                 if len(seats) < most_seats:
                     self._keep_seat(session, now)
@@ -67,6 +69,19 @@ class KeptSeats(Clerk):
             if phone not in seats.by_phone and len(seats) < MAX_ADMITTED:
                 seats.reserve(phone, now).lost_at = now
         seats.return_shares(now)
+
+    def free_departed(self, now: float) -> None:
+        """Once the shaper has said who held shares, free the seats of other phones whose replies had ended.
+
+        Those had left the last primary. Where riders come and go, they are enough to shut every newcomer out.
+        """
+        held = self._seats.table.inherited
+        if self._departed_freed or not held:
+            return
+        self._departed_freed = True
+        for seat in list(self._seats.by_phone.values()):
+            if seat.guessed and seat.inherited_end and seat.phone not in held:
+                self._usher.free(seat, now)
 
     def _keep_seat(self, session: Session, now: float) -> None:
         seat = self._seats.reserve(session.head.phone, now)

@@ -211,6 +211,7 @@ class SessionManager:
         for seat in self.starts.unshared(now):
             self._usher.turn_away(seat, Limit.SHAPER, now)
         self._free_stranded(now)
+        self._kept_seats.free_departed(now)
         self.starts.keep_seats()
         for seat in self._seats.review(now):
             self._usher.free_silent(seat, now)
