@@ -6,7 +6,7 @@ Every machine needs the package and NTP, and the first three need `etcd`. `--dat
 any 32 bytes of text. Nothing is encrypted, so use a private network.
 
 A zone's servers share a machine, with their cells' shapers and phones. Each machine first measures itself, and the
-heaviest zones get the strongest. etcd has its three to itself if there is another for each zone and each hub.
+heaviest zones get the strongest. etcd has its three to itself if there is another for each zone, and two for each hub.
 Machine 0 says when to start, gathers the histories, and writes history.jsonl and report.json to `--out`, as
 `draftcell bench` does. The others write only logs.
 Faults must be kills that name `servers` of one zone. `station_round_trip_ms` is left to the network.
@@ -49,7 +49,7 @@ from draftcell.net.process import prepare
 from draftcell.settings import ControlSettings
 
 # These only even the machines out. They are from journal/storm-on-many-machines.md.
-SERVER_CORES, VERIFIER_CORES, HUB_CORES, ASK_CORE_S, ETCD_CORES = 0.22, 0.25, 2.0, 0.027, 1.0
+SERVER_CORES, VERIFIER_CORES, HUB_CORES, ASK_CORE_S, ETCD_CORES = 0.22, 0.25, 3.0, 0.027, 1.0
 MEASURE_S, SAMPLE_EVERY_S, LOOK_WITHIN_S, AIM_S = 3.0, 5.0, 5.0, 1.0
 USAGE_FILE = "usage.json"
 
@@ -81,9 +81,10 @@ def measure_strength():
 
 
 def place(scenario, strengths, etcd_hosts):
-    """Each server's host. The heaviest zone goes first, to the strongest of the machines that are least full so far.
+    """Each server's host, and by cell the hosts of the hubs' shapers and phones.
 
-    A hub is placed apart from its zone, since its crowd may need a whole machine.
+    The heaviest zone goes first, to the strongest of the machines that are least full so far. A hub is placed apart
+    from its zone, and from its riders, since a crowd may need a whole machine for each.
     """
     hubs = {station.server for station in scenario.stations if len(station.cells or ()) > 1}
     zones = {number: number for number in range(scenario.servers)}
@@ -91,13 +92,16 @@ def place(scenario, strengths, etcd_hosts):
     cores, homes = Counter(), scenario.homes
     for number, zone in zones.items():
         cores[zone] += SERVER_CORES + VERIFIER_CORES * has_verifier(scenario, number) + HUB_CORES * (number in hubs)
+    riders = {cell: f"the riders of hub {home}" for cell, home in homes.items() if home in hubs}
     for cell, phones in scenario.phone_counts.items():
-        cores[zones[homes[cell]]] += ASK_CORE_S * phones / scenario.duration_s
+        for zone in (zones[homes[cell]], riders[cell]) if cell in riders else (zones[homes[cell]],):
+            cores[zone] += ASK_CORE_S * phones / scenario.duration_s
+    cores.update(dict.fromkeys(riders.values(), HUB_CORES))
     loads, chosen = {host: ETCD_CORES * (host in etcd_hosts) for host in strengths}, {}
     for zone, needed in cores.most_common():
         chosen[zone] = min(loads, key=lambda host: (loads[host] / strengths[host], -strengths[host]))
         loads[chosen[zone]] += needed
-    return [chosen[zone] for zone in zones.values()]
+    return [chosen[zone] for zone in zones.values()], {cell: chosen[zone] for cell, zone in riders.items()}
 
 
 def has_verifier(scenario, number):
@@ -112,13 +116,13 @@ class Machine:
         self.scenario, self.histories = load_scenario(options.scenario), options.data / "histories"
         self.histories.mkdir(parents=True)
         self.etcd_hosts = options.hosts[:3] if len(options.hosts) >= 3 else options.hosts[:1]
-        self.server_hosts = place(self.scenario, strengths, self.etcd_hosts)
+        self.server_hosts, cell_hosts = place(self.scenario, strengths, self.etcd_hosts)
         for fault in self.scenario.faults:
             if fault.kind != "kill" or len({self.server_hosts[number] for number in fault.servers or ()}) != 1:
                 raise UserError("a fault must be a kill that names `servers` of one zone")
         etcd, site = [f"http://{host}:{options.port + 1}" for host in self.etcd_hosts], options.data / "site"
         where = self.server_hosts, options.hosts, etcd, False, options.port + 3, site
-        self.commands = write_site(self.scenario, ControlSettings(), *where)
+        self.commands = write_site(self.scenario, ControlSettings(), *where, cell_hosts)
         (site / "secret").write_text(options.secret)
         self.cluster = RealCluster(site, children, Ports())
 

@@ -1,7 +1,7 @@
 """A scenario laid out over separate machines: one folder that all of them get, and each one's commands."""
 
 import shlex
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import count, cycle
 from math import ceil
 from pathlib import Path
@@ -29,12 +29,16 @@ def write_site(
     tls: bool,
     first_port: int,
     folder: Path,
+    cell_hosts: Mapping[int, str] | None = None,
 ) -> list[tuple[str, str]]:
-    """Returns shell commands by host. They use $STORE and $HISTORIES for folders, and $START for the start time."""
+    """Returns shell commands by host. They use $STORE and $HISTORIES for folders, and $START for the start time.
+
+    The cells in `cell_hosts` have their shapers and phones there.
+    """
     ports = count(first_port)
     local = fleet_for(scenario, control, ports)
     servers = tuple(replace(server, host=host) for server, host in zip(local.servers, cycle(server_hosts)))
-    hosts = _spread(scenario, shaper_hosts, [server.host for server in servers])
+    hosts = _spread(scenario, shaper_hosts, [server.host for server in servers]) | dict(cell_hosts or {})
     cells = tuple(
         replace(cell, shaper=f"{hosts[cell.id]}:{parse_address(cell.shaper or '')[1]}") for cell in local.cells
     )
