@@ -2,8 +2,9 @@
 
     machines.py SCENARIO.toml --index 3 --hosts m0 m1 ... m12 --secret-file secret --data /var/tmp/run --out results
 
-Every machine needs the package and NTP, and the first three need `etcd`. `--data` must be new or empty. The secret is
-any 32 bytes of text. Nothing is encrypted, so use a private network.
+Every machine needs the package, and the first three need `etcd`. `--data` must be new or empty. The secret is
+any 32 bytes of text. Nothing is encrypted, so use a private network. Clocks must agree within a second, and each
+machine's history is corrected by its measured difference from machine 0.
 
 A zone's servers share a machine, with their cells' shapers and phones. Each machine first measures itself, and the
 heaviest zones get the strongest. etcd has its three to itself if there is another for each zone, and two for each hub.
@@ -51,10 +52,12 @@ from draftcell.settings import ControlSettings
 # These only even the machines out. They are from journal/storm-on-many-machines.md.
 SERVER_CORES, VERIFIER_CORES, HUB_CORES, ASK_CORE_S, ETCD_CORES = 0.22, 0.25, 3.0, 0.027, 1.0
 MEASURE_S, SAMPLE_EVERY_S, LOOK_WITHIN_S, AIM_S = 3.0, 5.0, 5.0, 1.0
+CLOCK_READINGS = 20
 USAGE_FILE = "usage.json"
 
 
 class Used(msgspec.Struct):
+    start: float  # of the run, by that machine's clock
     processes: list[ProcessReport]
     series: dict[str, Series]
     problems: list[str]
@@ -178,7 +181,7 @@ class Machine:
         ended = [child for child in self.children.all if not child.running]
         failed = [child for child in ended if child.wanted or child.process.returncode]
         problems = [f"{child.name} stopped by itself: {child.last_words()}" for child in failed]
-        used = Used(usage.totals(), usage.series(), problems, idle_percent)
+        used = Used(start, usage.totals(), usage.series(), problems, idle_percent)
         (self.histories / USAGE_FILE).write_bytes(msgspec.json.encode(used))
 
     async def _kill(self, fault, start):
@@ -221,9 +224,13 @@ class Meeting:
     async def listen(self):
         app = web.Application()
         app.router.add_post("/{step:measured|started|played|packed}/{index:[0-9]+}", self._arrive)
+        app.router.add_get("/clock", self._clock)
         await (runner := web.AppRunner(app, access_log=None)).setup()
         await web.TCPSite(runner, "0.0.0.0", self.options.port).start()
         return runner
+
+    async def _clock(self, _):
+        return web.json_response(time.time())
 
     async def _arrive(self, request):
         if not hmac.compare_digest(request.headers.get("Secret", "").encode(), self.options.secret.encode()):
@@ -260,9 +267,24 @@ async def reach(options, step, body=None):
                 await asyncio.sleep(1)
 
 
+async def clock_ahead_s(options):
+    """Of machine 0's, by the quickest of several readings. Uncorrected, a batch may seem to come before its ask."""
+    readings = []
+    async with aiohttp.ClientSession(raise_for_status=True) as http:
+        for _ in range(CLOCK_READINGS):
+            sent = time.time()
+            async with http.get(f"http://{options.hosts[0]}:{options.port}/clock") as response:
+                theirs, received = await response.json(), time.time()
+            readings.append((received - sent, (sent + received) / 2 - theirs))
+    trip_s, ahead_s = min(readings)
+    say(f"this clock is {ahead_s * 1000:.1f} ms ahead of machine 0's, give or take {trip_s * 500:.1f} ms")
+    return ahead_s
+
+
 async def take_part(options, machine):
     machine.start()
-    await machine.play(await reach(options, "started"))
+    start = await reach(options, "started")
+    await machine.play(start + await clock_ahead_s(options))
     await reach(options, "played")
     with (await machine.pack()).open("rb") as file:
         await reach(options, "packed", file)
@@ -275,7 +297,7 @@ async def share_strengths(meeting):
 
 
 async def direct(machine, meeting):
-    """Returns the time at which the run started, and what kept any cell from being read back."""
+    """Returns what kept any cell from being read back."""
     options, cluster, fleet = machine.options, machine.cluster, machine.cluster.fleet
     began, wanted = time.time(), {cell.id: fleet.standbys_of(cell) for cell in fleet.cells}
 
@@ -303,7 +325,7 @@ async def direct(machine, meeting):
     meeting.answers["played"].set_result(None)
     await meeting.all_have("packed", options.within_s)
     meeting.answers["packed"].set_result(None)
-    return start, problems
+    return problems
 
 
 def unpack(packed, folder):
@@ -315,12 +337,13 @@ def unpack(packed, folder):
                 (folder / Path(member.name).name).write_bytes(archive.extractfile(member).read())
 
 
-def judge(options, scenario, start, problems):
-    gathered, used = options.data / "gathered", []
+def judge(options, scenario, problems):
+    gathered, used, torn = options.data / "gathered", [], 0
     for index in range(len(options.hosts)):
-        unpack(options.data / f"from{index}.tgz", gathered / str(index))
-        used.append(msgspec.json.decode((gathered / str(index) / USAGE_FILE).read_bytes(), type=Used))
-    torn = merge_histories(sorted(gathered.rglob("*.jsonl")), options.out / "history.jsonl", start, from_s=0)
+        unpack(options.data / f"from{index}.tgz", folder := gathered / str(index))
+        used.append(msgspec.json.decode((folder / USAGE_FILE).read_bytes(), type=Used))
+        torn += merge_histories(sorted(folder.glob("*.jsonl")), gathered / f"{index}.jsonl", used[-1].start, from_s=0)
+    merge_histories(sorted(gathered.glob("*.jsonl")), options.out / "history.jsonl", start_s=0)
     report = assess(options.out / "history.jsonl", scenario, "flow", options.clock_slack_ms / 1000)
     report.add_problems(problems + [problem for each in used for problem in each.problems])
     report.processes = [process for each in used for process in each.processes]
@@ -349,9 +372,9 @@ async def run(options, strength):
         async with machine.cluster.admin:
             if options.index > 0:
                 return await take_part(options, machine)
-            _, outcome = await asyncio.gather(take_part(options, machine), direct(machine, meeting))
+            _, problems = await asyncio.gather(take_part(options, machine), direct(machine, meeting))
             await runner.cleanup()
-            return machine.scenario, *outcome
+            return machine.scenario, problems
 
 
 if __name__ == "__main__":
