@@ -17,7 +17,7 @@ These fail at 44cbeef1. Time ran out before any fix was tried. The causes come f
 | 65000179 `hub` | A resume 0.29 s late | [Not traced, and it now passes](deaf-primary-misleads-the-election.md) |
 | 103000058 and 101001146 `models` | Not home in 30 s | In a change of model, the drained home became a standby again only 29 and 30 s after the fault's end. In the second it was still draining, while replies of the old model ran. The first went home 1.2 s after the alarm. |
 | 302000019 `models`, at 8bbed455 | The same | [A false alarm](#traced-for-070), which is mended. The row above looks alike, but was not replayed. 60005946 and 82000005 passed at that commit, with no fix. |
-| 311000031 `hub`, at 80c575f0 | A wait of 2.9 s | [A new primary gave up a host too soon.](#traced-for-070) It is fixed. |
+| 311000031 `hub`, at 80c575f0 | A wait of 2.9 s | [A new primary gave up a host too soon.](#traced-for-070) It is fixed. At 37aff5e9 the run has shifted, and has a wait of 2.2 s with the next row's cause. |
 | 311000229 `hub`, at 80c575f0 | A wait of 2.2 s | [A busy worker passes for a late helper.](#a-busy-worker-passes-for-a-late-helper) It is open, though the seed has since shifted and passes. |
 | 311000987 `sited`, at 80c575f0 | A record listed a server that lacked shown tokens | [A false alarm](stale-start-expires-in-doubt.md), which is mended |
 | 311000835 `first`, at 80c575f0 | Text expired early | [An ack was held, and a clock was fast.](held-ack-expires-early.md) It is fixed. |
