@@ -17,7 +17,7 @@ from draftcell.server.hub.reader import ParentReader
 from draftcell.settings import ModelSettings
 from draftcell.verifier.messages import JobRow, Slice, WorkerDemand
 from draftcell.verifier.owner import VerifierOwner
-from draftcell.verifier.shared import Facts
+from draftcell.verifier.shared import Facts, SliceRunner
 from draftcell.verifier.shares import cache_shares, prefill_speedup, rest_s, round_batches, time_shares
 
 PREFIX = ("Be brief. " * 20,)
@@ -302,3 +302,29 @@ def test_time_for_prefill_goes_to_the_most_pressing_text_whichever_worker_has_it
 )
 def test_a_worker_whose_slices_exceed_its_share_gives_way_to_one_that_is_behind(behind, excess, seconds):
     assert rest_s([WorkerDemand(behind=bool(each)) for each in behind], 0, excess, 0.03) == pytest.approx(seconds)
+
+
+@pytest.mark.parametrize("hangs", [False, True])
+def test_a_worker_may_help_while_its_slice_waits_for_a_batch_that_is_on_time(hangs):
+    station = Station(2, fixed_ms=10, prefill_token_ms=1, cache_tokens=10_000)
+    busy, quiet = station.workers
+    runner = SliceRunner(quiet.share, quiet.process)
+    quiet.open(0)
+    for _ in range(20):
+        quiet.plan()
+        station.run(0.1)
+    if hangs:
+        station.verifier.submit = lambda jobs, done: None
+    else:
+        busy.share.submit([Job(b"long", Request("Why? " * 400, 1, 9), (), 0, [], prefill=500, check=False)], Mock())
+    station.run(0.01)
+    text = quiet.texts[b"0"]
+    space, job = Space(quiet.process.time(), 1, 99), Job(b"0", text.request, text.tokens, len(text.tokens), [])
+    assert quiet.cache.check(text, job, 0, space)
+    runner.submit([job], space.reserved, answered := Mock())
+    for _ in range(9):
+        station.run(0.05)
+        quiet.share.review(quiet.process.time(), 1, 0)
+    station.run(0.01)
+    assert not answered.called
+    assert runner.may_help(quiet.process.time(), 0.0) != hangs

@@ -59,3 +59,4 @@ class WorkerTerms(Struct, frozen=True):
     batches: Batches = Batches()  # of the whole verifier
     squeezed: bool = False  # some worker's slices exceed its share, so the others should say when they are behind
     ahead: int = 0  # see `Cache`
+    may_help: bool = True  # the whole verifier's batches end when they should

@@ -108,6 +108,7 @@ class VerifierOwner:
             measured=self.runner.measured,
             batches=self.runner.latest_batches(self._clock.time()),
             squeezed=max(self._excess) > MOST_EXCESS,
+            may_help=self.runner.may_help(self._clock.time(), -inf),
             ahead=MOST_AHEAD if self._kept else 0,
         )
 

@@ -17,6 +17,7 @@ from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import MAX_SEATS
 from draftcell.protocol.peer import Batches
 from draftcell.protocol.phone import Request
+from draftcell.replication.timing import LATE_S
 from draftcell.sessions.session import TOKEN_BYTES
 from draftcell.verifier.messages import JobRow, Slice, WorkerDemand, WorkerTerms
 
@@ -183,6 +184,12 @@ class SliceRunner(BatchRunner):
     @property
     def unproven(self) -> bool:
         return False  # the owner's trial batches are no slices, and would never clear it
+
+    def may_help(self, now: float, since: float) -> bool:
+        """A slice may be late only because it waits for other workers' batches. The owner knows whether those are."""
+        asked_at = self._shared.asked_at
+        answers = asked_at is None or now <= max(asked_at, since) + LATE_S
+        return self.measured and not self.hung(now, since) and answers and self._shared.cost.terms.may_help
 
     def run_ahead(self, wanted: bool) -> None:
         """The owner does that, for all its workers."""
