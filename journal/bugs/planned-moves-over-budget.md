@@ -181,9 +181,10 @@ The gap now has 100 visits for each rider, which also allows for the phone's own
 
 A fixer of the pool saw late returns to such a home in `chaos`, at d6230576: 3.95 s in the `third` fleet of seed 77001315, and 2.4 s in the `hub` of 60005946. They were not traced, and are open.
 
-At 44cbeef1 the first passed, and the second waited 2.14 s. Both pass since c32d1410 changed when servers wake, and `tests/sim/test_open_seeds.py` now runs them as a plain test. No fix was aimed at them, so the cause may remain.
+At 44cbeef1 the first passed, and the second waited 2.14 s. Both passed after c32d1410 changed when servers wake, though no fix was aimed at them.
 
-It does remain. At 4877a3ea the second seed waits 2.4 s again, and it was traced. The home's verifier has one slot and takes 0.6 s a batch, and one worker's cell nearly fills it.
+At 4877a3ea the second waited 2.4 s again, and it was traced. The home's verifier had gone from 30 to 600 ms a batch, with one slot, and one worker's cell nearly filled it.
 The other worker's share is a third, but a slice cannot have less than one slot, and `VerifierOwner.terms` prices that slice as one batch. So that worker reports room for two sessions, and its cell returns. Four riders then take 2.4 s a round.
-Pricing the slice by the share is not enough, as a worker always counts one seat. The home must be asked about the round of all its workers. That was not built.
-The seed has left the plain test, since any shift decides it. A test of those terms is expected to fail in its place.
+
+A cell now stays away while its home's latest batches would make a round longer than 1.3 s, and its own are clearly quicker (`evidence.too_slow_to_return_to`). The home is measured again meanwhile. That keeps the first of those cells away, and the seed passes.
+But it counts the sessions of one worker, so several small cells can still overfill such a verifier together. The home would have to be asked about the round of all its workers, which was not built. A test of those terms is expected to fail.

@@ -7,7 +7,7 @@ to reach the shaper or to be rid of relays. It earns no extra time, so the succe
 from collections.abc import Callable
 from math import inf
 
-from draftcell.cell.handover import rule
+from draftcell.cell.handover import evidence, rule
 from draftcell.cell.handover.homecoming import USUAL_S, Crowds
 from draftcell.cell.handover.reach import PhoneReach
 from draftcell.cell.handover.rule import OVERFULL, SWAMPED, Plight
@@ -186,8 +186,12 @@ class Handover:
             trip = f"with a round trip of {successor.round_trip_s * 1000:.0f} ms to {name}"
             self.held = f"phones would wait {wait_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
         no_room = not own.draining and crowded and (own.room > 0 or theirs.seats + sessions > own.seats)
+        together = theirs.seats + own.phones
+        slow = not own.draining and evidence.too_slow_to_return_to(own.batches, theirs.batches, together)
+        self.held = self.held or slow * f"the verifier of {name} is too slow for its sessions"
         # Whatever holds the move, since a slow verifier is then measured again.
-        self._poll(successor, planned=True, measure=self._thinning and MARGIN * successor.batch_s > load.batch_s)
+        measure = slow or (self._thinning and MARGIN * successor.batch_s > load.batch_s)
+        self._poll(successor, planned=True, measure=measure)
         patient, guard = now < self._wanted_since + READY_WITHIN_S, self._guard
         cold = (own.draining or self.closing or not self.held) and not no_room and not guard.ready_for(name, now)
         if cold and (patient or own.draining or not (plight.pooled and 0 < guard.move_s <= guard.most_s)):
