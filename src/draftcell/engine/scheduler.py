@@ -15,6 +15,7 @@ from draftcell.engine.meter import CellMeter
 from draftcell.engine.outbox import Outbox
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.runs import Runs, Step
+from draftcell.engine.seating import door
 from draftcell.engine.seating.account import Accounts
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.seat import STAFF_AHEAD_S, STARTING, Seat
@@ -158,7 +159,8 @@ class CellScheduler:
             return
         placement.bind(seat.number, session.engine)
         if not placement.holds(seat.number, session):
-            text = placement.add(seat.number, session, new, now, STAFF_AHEAD_S * seat.staff)
+            ahead_s = STAFF_AHEAD_S * seat.staff + door.ahead_s(self.meter.asks.waited_s(seat.phone, now))
+            text = placement.add(seat.number, session, new, now, ahead_s)
             if new:
                 seat.cached = text.prompt_tokens - text.own_missing() - sum(text.unasked())
                 self.meter.prompted(text.prompt_tokens, text.prompt_tokens - seat.cached)

@@ -7,7 +7,8 @@ A newcomer gets a seat if all of these hold, and is otherwise told which did not
 3. Some verifier could start her within a second.
 
 Riders who ask for the first time go first, since only they can still be on time. Those who were refused have what is
-left, the longest waiting first, and one seat in five however many others come. See journal/the-door.md.
+left, the longest waiting first, and after a long wait one seat in five however many others come.
+See journal/the-door.md.
 """
 
 from math import ceil
@@ -19,6 +20,7 @@ from draftcell.protocol.lending import Backlog
 
 FIRST_ASK_S = 1.0  # a rider who has waited no longer can still be on time
 SENIOR = 0.75  # of the longest wait
+LONG_WAIT_S = 15.0  # that it counts as, at least. Each seat that such a rider is owed makes a first ask late instead.
 LEAST_PART, MOST_PART, OWED_PART = 0.3, 0.8, 1.3  # of the usual line, that a rider who was refused may join
 KEPT_S = 0.25  # of first asks, for which such a rider leaves seats
 MOST_KEPT_PART = 0.1  # of the seats
@@ -75,6 +77,11 @@ def retry_s(waiting: int, seated_s: float, rider: Newcomer) -> float:
     return min(max(backlog_s, soonest_s), LONGEST_RETRY_S)
 
 
+def ahead_s(waited_s: float) -> float:
+    """By how much a newcomer passes others in the line of prompts. One who can still be on time keeps her place."""
+    return waited_s if waited_s <= FIRST_ASK_S + LINE_S / 2 else 0.0
+
+
 def is_first_ask(door: Door, rider: Newcomer) -> bool:
     """A rider who has just had a reply takes her turn with those who wait."""
     return rider.waited_s <= FIRST_ASK_S and not (rider.had_turn and door.longest_wait_s)
@@ -86,7 +93,7 @@ def is_owed(door: Door, rider: Newcomer) -> bool:
 
 def _seniority(door: Door, rider: Newcomer) -> float:
     """From 0 to 1, among the riders who wait."""
-    return min(rider.waited_s / door.longest_wait_s, 1.0) if door.longest_wait_s else 1.0
+    return min(rider.waited_s / max(door.longest_wait_s, LONG_WAIT_S), 1.0) if door.longest_wait_s else 1.0
 
 
 def _seats_to_leave(door: Door, rider: Newcomer) -> int:
