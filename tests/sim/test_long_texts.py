@@ -8,7 +8,7 @@ from draftcell.lab.scenario.spec import VerifierSpec
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.verifier import Accelerator
-from draftcell.pool.room import Room
+from draftcell.pool.room import PoolRoom
 from draftcell.server.hub.plan import plan_workers
 from draftcell.settings import ControlSettings
 
@@ -68,7 +68,7 @@ def test_one_that_is_refused_does_not_shut_its_smaller_heirs(lend):
 
 @pytest.mark.parametrize("lend", [False, True])
 def test_empty_cells_that_have_all_refused_one_do_not_keep_each_other_shut(lend, monkeypatch):
-    monkeypatch.setattr(Room, "fits", False)
+    monkeypatch.setattr(PoolRoom, "fits", False)
     sim = fleet(VERIFIER, *(LONG | {"cell": cell, "join_s": 3} for cell in range(3)), lend=lend)
     sim.run_to(6)
     monkeypatch.undo()

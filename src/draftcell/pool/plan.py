@@ -13,7 +13,7 @@ from draftcell.pool.copies import LEAVE_WITHIN_S, Copies
 from draftcell.pool.forecast import LEAST_HOSTING_S, MARGIN, MOVE_S, failover_s, most_sessions
 from draftcell.pool.hosts import Move, level, rehost
 from draftcell.pool.risks import Risk
-from draftcell.pool.room import Room, Text, room_of
+from draftcell.pool.room import HostedText, PoolRoom, room_of
 from draftcell.pool.snapshot import HOME, Snapshot
 from draftcell.protocol.lending import Rank
 from draftcell.protocol.limits import MAX_REPLY_TOKENS, STATUS_EVERY_S
@@ -26,7 +26,7 @@ STRAINED_ORDER_S = 0.001  # the same, if the primary has little to spare
 
 
 @dataclass
-class Plan:
+class PoolPlan:
     moves: list[Move]
     orders: dict[tuple[int, int], Rank]  # of copies, by row and column
     hurried: Flags  # the copies that go ahead of new prompts
@@ -39,7 +39,7 @@ class Plan:
     move: Risk  # with no heirs unless one is wanted
     lost: dict[int, Risk]  # of helpers, by row
     outrun: set[int]  # those whose loss would stop fitting before more copies were made, so they give only due turns
-    room: Room
+    room: PoolRoom
     with_standby: list[Risk]  # the primary's loss, together with that of each
     spare_tokens: float = 0.0  # of new text, that would fit in the margin of any loss. None do while text is moving.
 
@@ -60,7 +60,7 @@ class Plan:
         return grown <= self.spare_tokens and abs(texts - len(pool.host)) <= max(texts / 10, FEW_TEXTS)
 
 
-def make_plan(before: Snapshot) -> Plan:
+def make_plan(before: Snapshot) -> PoolPlan:
     moves = rehost(before)
     pool = _moved(before, moves)
     slow, heirs = _heirs(pool)
@@ -105,7 +105,9 @@ def make_plan(before: Snapshot) -> Plan:
     orders, room = copies.orders, room_of(pool, heirs)
     sooner = [each for each in level(pool, free) if each.column not in placed]
     moves += _with_room(pool, room, sooner) if pool.caches else sooner
-    plan = Plan(moves, orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast, room, both)
+    plan = PoolPlan(
+        moves, orders, copies.hurried, invited, slow, *limits, outgrown, failover, move, lost, fast, room, both
+    )
     pressing = any(risk.pressing for risk in (failover, *lost.values()))
     # Cells learn of each other's claims only by their polls, so scarce room needs fresh ones.
     long = max((text.most for text in room.texts), default=0)
@@ -120,11 +122,13 @@ def make_plan(before: Snapshot) -> Plan:
     return plan
 
 
-def _with_room(pool: Snapshot, room: Room, moves: list[Move]) -> Iterator[Move]:
+def _with_room(pool: Snapshot, room: PoolRoom, moves: list[Move]) -> Iterator[Move]:
     """A move that only makes turns come sooner may take no room that is kept for a loss."""
     for move in moves:
         owed, column = pool.stocks[move.row].owed, move.column
-        after = room.moving(Text(int(pool.whole[column]), int(pool.to_come[column]), int(pool.host[column])), move.row)
+        after = room.moving(
+            HostedText(int(pool.whole[column]), int(pool.to_come[column]), int(pool.host[column])), move.row
+        )
         if (not owed or after.rooms[move.row] >= owed) and (after.fits or not room.fits):
             room = after
             yield move

@@ -13,7 +13,7 @@ from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.pool.snapshot import HOME, Snapshot
 
 
-class Text(NamedTuple):
+class HostedText(NamedTuple):
     tokens: int
     to_come: int  # at most
     host: int = HOME
@@ -30,7 +30,7 @@ def peak(lengths: Ints, to_come: Ints) -> int:
 
 
 @dataclass(frozen=True)
-class Room:
+class PoolRoom:
     """Arrays go by a snapshot's rows."""
 
     rooms: Floats
@@ -39,18 +39,18 @@ class Room:
     short: float  # the most that a text may come to, and not be among these
     spoken_for: dict[int, Floats]  # by the row that is lost
     own: int  # the peak of this cell's texts at home
-    texts: tuple[Text, ...] = ()
+    texts: tuple[HostedText, ...] = ()
 
     @property
     def fits(self) -> bool:
         return not any(self._lost(host)[1] for host in self._hosts())
 
-    def adding(self, text: Text) -> "Room":
+    def adding(self, text: HostedText) -> "PoolRoom":
         rooms = self.rooms - text.most * (np.arange(len(self.rooms)) == text.host)
         own = self.own + text.most * (text.host == HOME)
         return replace(self, rooms=rooms, own=own, texts=self.texts + (text,) * (text.most > self.short))
 
-    def moving(self, text: Text, row: int) -> "Room":
+    def moving(self, text: HostedText, row: int) -> "PoolRoom":
         texts = list(self.texts)
         if text in texts:
             texts.remove(text)
@@ -93,7 +93,7 @@ class Room:
     def _lost(self, host: int) -> tuple[Floats, int]:
         """The tokens that each would take, longest text first, and those that none could."""
         takers, taken, stranded = self._takers(host), np.zeros(len(self.rooms)), 0
-        given: dict[int, list[Text]] = {}
+        given: dict[int, list[HostedText]] = {}
         rooms = self._rooms(host)
         lost = (text for text in self.texts if text.host == host and takers.any())
         for text in sorted(lost, key=lambda text: -text.most):
@@ -106,13 +106,13 @@ class Room:
         return taken, stranded
 
 
-def room_of(pool: Snapshot, heirs: Flags) -> Room:
+def room_of(pool: Snapshot, heirs: Flags) -> PoolRoom:
     caches = pool.room + [stock.peak for stock in pool.stocks]
     short = pool.kept * min(caches[heirs].max() / max(caches[HOME], 1), 1) if heirs.any() else pool.kept
     long, home = (pool.whole + pool.to_come > short) & (pool.host >= HOME) & pool.caches, pool.host == HOME
-    texts = tuple(map(Text, pool.whole[long].tolist(), pool.to_come[long].tolist(), pool.host[long].tolist()))
+    texts = tuple(map(HostedText, pool.whole[long].tolist(), pool.to_come[long].tolist(), pool.host[long].tolist()))
     names, hosts = [pool.me, *pool.names], {HOME, *(text.host for text in texts)}
     others = {row: np.array([stock.spoken_for.get(names[row], 0) for stock in pool.stocks], float) for row in hosts}
     by_keys = int(np.count_nonzero(home) * pool.least_room)
     own = min(max(peak(pool.whole[home], pool.to_come[home]), by_keys), pool.stocks[HOME].peak)
-    return Room(pool.room - pool.prefixes, heirs, pool.staying, float(short), others, own, texts)
+    return PoolRoom(pool.room - pool.prefixes, heirs, pool.staying, float(short), others, own, texts)

@@ -20,9 +20,9 @@ from draftcell.engine.prefill.text import AT_ONCE, CachedText
 from draftcell.pool.copies import COPY_S, LEAVE_WITHIN_S
 from draftcell.pool.forecast import MARGIN, MOVE_S, ROUND_S, SHORT_PART, SHUT_HOSTING_S, failover_s
 from draftcell.pool.line import LINE_S
-from draftcell.pool.plan import Plan, make_plan
+from draftcell.pool.plan import PoolPlan, make_plan
 from draftcell.pool.risks import Risk, copied, failover_time_s, guest_budgets
-from draftcell.pool.room import Room, Text
+from draftcell.pool.room import HostedText, PoolRoom
 from draftcell.pool.snapshot import HOME, Surroundings
 from draftcell.protocol.lending import Backlog, Rank
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S, SEAT_KEPT_S, STATUS_EVERY_S
@@ -65,7 +65,7 @@ class Guard:
         self._placement = placement
         self._helpers = helpers
         self._surroundings = surroundings
-        self._latest: tuple[Survey, Plan] | None = None
+        self._latest: tuple[Survey, PoolPlan] | None = None
         self._successor, self._wanted_at, self._ready_at = "", -inf, -inf
         self._nearest = inf, inf  # the least prefill that the move has needed, and when
         self._others_s, self._room = 0.0, inf  # of the heirs' time, and of the pool's caches
@@ -216,19 +216,19 @@ class Guard:
                 self._line.joined(text)
         return None if fits else limit
 
-    def _room_with(self, text: CachedText, helper: Helper | None) -> Room | None:
+    def _room_with(self, text: CachedText, helper: Helper | None) -> PoolRoom | None:
         if self._latest is None:
             return None
         survey, plan = self._latest
         host = survey.helpers.index(helper) + 1 if helper in survey.helpers else HOME
-        return plan.room.adding(Text(self._tokens(text), text.longest, host))
+        return plan.room.adding(HostedText(self._tokens(text), text.longest, host))
 
     def _tokens(self, text: CachedText) -> int:
         """That a newcomer's prompt counts for. With its reply, it takes at least one sequence's part of a cache."""
         tokens = self._latest[0].own_tokens(text) if self._latest else text.prompt_tokens
         return self._placement.prefill.budget.at_least(tokens + text.longest) - text.longest
 
-    def _spend(self, session: bytes, text: CachedText, room: Room | None, now: float) -> None:
+    def _spend(self, session: bytes, text: CachedText, room: PoolRoom | None, now: float) -> None:
         """Two cells may each count on the other's room at once. So one that spends more than a cache keeps back takes
         its own room first, and then asks again. At least one of the two then sees what the other has taken."""
         if self._latest is not None and room is not None:
@@ -241,13 +241,13 @@ class Guard:
             for helper in self._helpers.up():
                 helper.poll_at = min(helper.poll_at, helper.polled_at + QUICK_POLL_S)
 
-    def _claim(self, survey: Survey, plan: Plan, now: float) -> None:
+    def _claim(self, survey: Survey, plan: PoolPlan, now: float) -> None:
         """A worker's room follows the claims on it, so a cell also says what it would need for a refused text."""
         budget, room, pool = self._placement.prefill.budget, plan.room, plan.failover.pool
         before = np.array([0.0, *(helper.claim + helper.hope for helper in survey.helpers)])
         refused, names = max(budget.refused(now), not budget.peak), [pool.me, *pool.names]
         claims, brought = room.claims(budget.peak, before), room.brought(min(room.own, budget.peak), before)
-        wanted = room.adding(Text(refused, 0)).claims(budget.peak + refused, before) if refused else claims
+        wanted = room.adding(HostedText(refused, 0)).claims(budget.peak + refused, before) if refused else claims
         sole = [risk.heirs for risk in plan.with_standby if not pool.spreads]
         alone = np.any([plan.move.heirs & ~pool.lenders.any(), *sole], axis=0)  # it must come to have every text
         claims, hopes = np.where(alone, budget.peak, claims), np.where(alone, refused, (wanted - claims).clip(0))
@@ -263,11 +263,11 @@ class Guard:
             self._unsure = dict.fromkeys(self._unsure, now)
         self._places = places
 
-    def _shared_losses(self, plan: Plan, now: float) -> list[Risk]:
+    def _shared_losses(self, plan: PoolPlan, now: float) -> list[Risk]:
         """Those after which the pool needs room for two servers' texts. A restart is already using one's."""
         return plan.with_standby * (plan.failover.pool.spreads and now > self._restarting_until)
 
-    def _confirm(self, survey: Survey, plan: Plan) -> None:
+    def _confirm(self, survey: Survey, plan: PoolPlan) -> None:
         placement, heirs = self._placement, list(compress(survey.helpers, plan.failover.heirs[1:]))
         asked_at = min((helper.stock_since for helper in heirs), default=inf)
         fits = plan.room.fits and placement.prefill.budget.peak <= self._room
@@ -384,7 +384,7 @@ class Guard:
         self._limit_admission(around, plan, now)
         self._review_line(plan, now)
 
-    def _move_text(self, survey: Survey, plan: Plan, now: float) -> None:
+    def _move_text(self, survey: Survey, plan: PoolPlan, now: float) -> None:
         placement, helpers, seats = self._placement, [None, *survey.helpers], survey.seats.tolist()
         for column, row, cached in plan.moves:
             placement.texts[seats[column]].deadline = now + float(survey.pool.left_s[column])
@@ -395,7 +395,7 @@ class Guard:
             if plan.orders.get((row, column), plan.failover.pool.rank[row, column]) == Rank.NEEDED:
                 placement.copy(seats[column], helpers[row], Rank.NEW, AT_ONCE)
 
-    def _tell_helpers(self, survey: Survey, plan: Plan, now: float) -> None:
+    def _tell_helpers(self, survey: Survey, plan: PoolPlan, now: float) -> None:
         placement, pool, heirs = self._placement, plan.failover.pool, plan.failover.heirs
         # The other cells of this cache are already in its peak. Those of a hub's other workers are not.
         others = max(plan.room.spoken_for[HOME][heirs].sum() - (pool.stocks[HOME].peak - plan.room.own), 0)
@@ -425,7 +425,7 @@ class Guard:
         lacking, home = pool.cold[pool.host, pool.columns] * pool.admitted, pool.speeds[HOME]
         self._helpers.hurried = lacking[lacking > pool.top_ups[HOME]].sum() > home.chunk_s * home.tokens_s
 
-    def _limit_admission(self, around: Surroundings, plan: Plan, now: float) -> None:
+    def _limit_admission(self, around: Surroundings, plan: PoolPlan, now: float) -> None:
         """A verifier's new sessions slow its prefill, so they wait if a recovery, under way or not, would be late."""
         placement, pool, budget = self._placement, plan.failover.pool, self._placement.prefill.budget
         placement.recovery_s, self._refused = plan.failover.prefill_s, inf
@@ -459,7 +459,7 @@ class Guard:
         elif plan.move.prefill_s < self._nearest[0] - MOVE_S and now <= self._nearest[1] + COPY_S:
             self._nearest = plan.move.prefill_s, now
 
-    def _review_line(self, plan: Plan, now: float) -> None:
+    def _review_line(self, plan: PoolPlan, now: float) -> None:
         """Say what this server's loss leaves room for: to its own newcomers, and to its verifier's guests."""
         placement, failover = self._placement, plan.failover
         budget = free = for_guests = inf

@@ -21,7 +21,7 @@ HELD_S = 30.0  # a phone that is still there repeats its resume sooner
 Step = Callable[[float], None]
 
 
-class Status(Enum):
+class RequestStatus(Enum):
     CURRENT = auto()  # it is being answered, or has been
     DEFERRED = auto()  # it starts again at the next tick
     PAUSED = auto()  # it goes on at the next tick, from the step that it has reached
@@ -30,7 +30,7 @@ class Status(Enum):
     HELD = auto()  # its phone has been told to wait, and it starts again at a set time
 
 
-CURRENT, DEFERRED, PAUSED, VETTING, FETCHING, HELD = Status
+CURRENT, DEFERRED, PAUSED, VETTING, FETCHING, HELD = RequestStatus
 NEXT = {
     CURRENT: (CURRENT, DEFERRED, PAUSED, VETTING, FETCHING, HELD),
     DEFERRED: (CURRENT,),
@@ -45,7 +45,7 @@ NEXT = {
 class Pending:
     """One request, with what its status needs."""
 
-    status: Status = CURRENT
+    status: RequestStatus = CURRENT
     owed: Ask | Resume | None = None  # the request, if it is for a reply that has been admitted
     heard_at: float = 0.0  # when that came
     message: Ask | Resume | None = None  # while it is deferred or being vetted
@@ -59,7 +59,7 @@ class Requests:
 
     def __init__(self) -> None:
         self._pending: dict[PhoneConnection, Pending] = {}
-        self._by_status: dict[Status, dict[PhoneConnection, Pending]] = {status: {} for status in Status}
+        self._by_status: dict[RequestStatus, dict[PhoneConnection, Pending]] = {status: {} for status in RequestStatus}
 
     @property
     def waiting(self) -> bool:
@@ -150,7 +150,7 @@ class Requests:
             yield connection, request
 
     def _each(
-        self, status: Status, among: list[PhoneConnection] | None = None
+        self, status: RequestStatus, among: list[PhoneConnection] | None = None
     ) -> Iterator[tuple[PhoneConnection, Pending]]:
         """Those that have that status now, and still have it when their turn comes."""
         waiting = self._by_status[status]
@@ -170,7 +170,7 @@ class Requests:
         if pending.owed is None:
             self.withdraw(connection)
 
-    def _move(self, connection: PhoneConnection, status: Status) -> Pending:
+    def _move(self, connection: PhoneConnection, status: RequestStatus) -> Pending:
         pending = self._find(connection)
         if status not in NEXT[pending.status]:
             names = f"{pending.status.name} to {status.name}"
