@@ -70,7 +70,7 @@ So only the first two matter under load. The other four were aimed at idle serve
 
 In `line-overloaded` a real verifier is 91% busy, and a simulated one 100%. The next batch needs the last one's tokens, so it cannot be queued, and the verifier waits about 4 ms while its server commits and plans.
 In the simulator that work takes 2.3 ms for 89 jobs. Planning is three fifths of it, and no function has over a tenth. That gap is the likely reason why real runs have 48% on time where simulated ones have 59%.
-Only an engine that feeds its own tokens into its next batch, as vLLM's asynchronous scheduling does, would remove it. That was not built.
+I thought that only an engine which feeds its own tokens into its next batch could remove it. [Running ahead](running-ahead.md) removes two thirds, with no change to any engine.
 
 ## What went wrong on the way
 

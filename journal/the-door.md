@@ -20,6 +20,29 @@ That alone would starve the refused, so they have one seat in five, the longest 
 
 **A client hears only of its own progress.** An empty ack now means that this request's prompt has advanced.
 
+## A slight overload made many riders late
+
+When `line` loses a GPU, the other two are about 5% short for 20 s. So about 40 riders must wait, but 124 were late. Two things did that.
+
+A refused rider was owed one seat in five from the start. Each such seat pushed out a first ask, who became a refused rider in turn, so lateness was passed along. And a rider who got in at her second try, half a second on, joined the back of a full line and was late by a tenth of a second.
+
+Now the longest wait counts as 15 s at least, so nobody is owed a seat until about 11 s. Before that she gets in when the line is short. One who can still be on time joins the line by when she first asked.
+
+These are simulated, for two seeds of a `line` that is cut to its loss, with [the server's thinking](running-ahead.md) added.
+
+| | On time |
+| --- | --- |
+| Before | 94.1%; 87.7% |
+| A long wait is 10 s | 95.8%; 91.2% |
+| She keeps her place | 96.6%; 90.5% |
+| Both | 97.5%; 93.6% |
+| Both, with 20 s | 97.8%; 94.8% |
+| Both, and a line of 0.85 s | 97.7%; 93.4% |
+| Both, and first asks last for 1.3 s | 97.1%; 93.1% |
+| Both, and the refused join only a line of a tenth | 96.8%; 93.3% |
+
+The price is that those few wait longer. In a heavy overload waits pass 15 s anyway, and little changes: with 10 s, `line-overloaded` had 61.6% on time and 91.1% whole.
+
 ## One status for each request
 
 A request's state was spread over several sets and flags, and each change had to keep them in step. `engine/seating/pending.py` now gives it one status, with a table of the allowed moves. The session manager was split by job at the same time.

@@ -17,8 +17,8 @@ These fail at 44cbeef1. Time ran out before any fix was tried. The causes come f
 | 65000179 `hub` | A resume 0.29 s late | [Not traced, and it now passes](deaf-primary-misleads-the-election.md) |
 | 103000058 and 101001146 `models` | Not home in 30 s | In a change of model, the drained home became a standby again only 29 and 30 s after the fault's end. In the second it was still draining, while replies of the old model ran. The first went home 1.2 s after the alarm. |
 | 302000019 `models`, at 8bbed455 | The same | [A false alarm](#traced-for-070), which is mended. The row above looks alike, but was not replayed. 60005946 and 82000005 passed at that commit, with no fix. |
-| 311000031 `hub`, at 80c575f0 | A wait of 2.9 s | [A new primary gave up a host too soon.](#traced-for-070) It is fixed. At 37aff5e9 the run has shifted, and has a wait of 2.2 s with the next row's cause. |
-| 311000229 `hub`, at 80c575f0 | A wait of 2.2 s | [A busy worker passes for a late helper.](#a-busy-worker-passes-for-a-late-helper) It is open, though the seed has since shifted and passes. |
+| 311000031 `hub`, at 80c575f0 | A wait of 2.9 s | [A new primary gave up a host too soon.](#traced-for-070) It is fixed. At 37aff5e9 the run had shifted, and had a wait of 2.2 s with the next row's cause. |
+| 311000229 `hub`, at 80c575f0 | A wait of 2.2 s | [A busy worker passes for a late helper.](#a-busy-worker-passes-for-a-late-helper) It is fixed. |
 | 311000987 `sited`, at 80c575f0 | A record listed a server that lacked shown tokens | [A false alarm](stale-start-expires-in-doubt.md), which is mended |
 | 311000835 `first`, at 80c575f0 | Text expired early | [An ack was held, and a clock was fast.](held-ack-expires-early.md) It is fixed. |
 | 311000690 `notices`, at 80c575f0 | A cell showed no token | [A worker that wants over half of the cache is passed over.](#a-worker-that-wants-over-half-of-the-cache) It is open. |
@@ -63,10 +63,9 @@ Seed 101000490 of `hub` has a wait of 2.86 s at dbc1ef66 with [the fix for hung 
 The session was checked by a worker of another server, whose verifier was running batches of 0.2 s, mostly prefill. That worker expected its slice to take 0.07 s, and a poll found it 0.36 s overdue, past the limit of 0.3 s. So it said that it could not help, and the cell gave it up.
 The verifier checked the session 10 ms later. But by then the 700 tokens were being prefilled again elsewhere, which took 2.1 s at 2 ms a token.
 
-It is not fixed. A worker should judge a late slice by the batches of the whole verifier, and not by its own share of them. The seed no longer reaches this state.
-
 Seed 311000229 of `hub` has the same cause at 80c575f0. A slice waited for about 0.5 s, its worker said that it could not help, and the session's 1,200 tokens were prefilled again elsewhere.
-It passes there if `WorkerTerms` carries the owner's own `may_help`, and `SliceRunner.may_help` goes by that and by `hung`. That was not kept, as no sweep has shown what it costs where a worker's slices really are starved. It would also have to count terms that are overdue as late.
+
+A worker now goes by the owner's word on the whole verifier's batches. It still cannot help if its own slice has hung, or if the owner has not answered it for 0.3 s. The seed passes at 80c575f0 with that, and `tests/verifier/test_owner.py` has the case.
 
 ## Left open by 0.5.0
 

@@ -1,0 +1,53 @@
+# Running ahead: the verifier does not wait for its server
+
+## The problem
+
+Real runs had fewer riders on time than simulated ones: 92% against 97.5% in `line`, and 53% against 61% in `line-overloaded`. The simulator charges nothing for computing, and its verifiers were busy all the time. Real ones were busy for 91% of it, or 85% on a loaded machine.
+
+A batch needs the last one's tokens, so it cannot be queued unless there are sessions for two. The verifier waits while its server wakes, commits and plans. On a loaded machine the timer was 2 ms late and the work took 4 ms, in a profile with no function over a tenth.
+That matters more than its size suggests. [Live text](room-for-one-loss.md) limits the sessions of a verifier, so whatever slows a reply also admits fewer.
+
+To check that this was the whole cause, I made the simulated server wait 3.5 ms before each batch. `line` fell to 90.3%, which is about what real runs gave.
+
+## The options
+
+| Design | The wait | Why not |
+| --- | --- | --- |
+| Make the planning quicker | Perhaps half | The profile is flat, and the timer would be as late. |
+| Queue two halves of the sessions in turn | None | A batch's fixed cost is 11 ms, to save 4. |
+| Give each batch several steps in the engine | A third or a quarter | Every engine must change, and a prompt waits for a whole cycle twice, which by my arithmetic gives back two fifths of the gain. |
+| Queue a batch whose tokens are not known yet, as vLLM does | None | Every engine must change, and so must the cache's accounts and the turns, which would all have to suppose a token. |
+| **Repeat the sessions that are running on, in the server, at once** | The timer's lateness | Chosen. No engine or stand-in changed. |
+
+The first four were not built.
+
+## The choice
+
+`engine/run_ahead.py` sits between the runner and the verifier. When a batch ends, it first starts another of the sessions that have no draft to wait for, and only then hands over the verdicts. The server has that whole extra batch in which to think.
+Such sessions also fill the slots that a planned batch leaves empty. A session may be eight tokens ahead, and its next planned turn brings them all. Any other job for it, such as a draft or a copy, drops them.
+
+To the rest of the server this is only a turn that yields several tokens, which helpers' runs already did. The tokens come from the same text that the cache's accounts vouch for, so a text that changes is forgotten, and its run with it.
+
+- **Room.** Tokens that are ahead take up to 1% of the cache, which the accounts give up. A turn that may bring them reserves eight more.
+- **It must pay.** An extra batch is run only if the tokens a second rise by 3%, by the fitted costs and the measured wait. So a simulated server, which never makes its verifier wait, runs none. A hub's verifier always fills its empty slots.
+- **It yields.** Nothing runs ahead while prefill is left over from a batch, or if a full batch takes over 50 ms. A turn may now wait for one more batch, which is little only if they are short.
+
+## What each part gained
+
+These are simulated with that wait of 3.5 ms. The overload is 30 s of `line-overloaded`'s peak.
+
+| | `line`, on time | The overload, tokens/s |
+| --- | --- | --- |
+| Before | 90.3% | 6,174 |
+| Turns that are already running on | 96.3% | 6,442 |
+| Also a run's first turn, and any phone that was told to draft nothing | 96.0% | 6,521 |
+| With no wait at all | 97.5% | 6,747 |
+
+On real processes, the first step alone took `line` from 91.7% to 94.6%, `line-overloaded` from 52.9% to 55.5% and from 5,535 to 5,679 tokens/s, and `push-alert` from 89% to 91.8%. Each is one run.
+Their verifiers are now 97% busy. The rest is the timer's lateness and the making of the next jobs, about 1 ms a batch, which only the engine itself could hide.
+
+## What went wrong
+
+**A run that had left.** Where slots were scarce, a run waited for one for seconds, while its session moved to another verifier. It then had a turn on text that was long saved. No token was wrong, but the bench's checker rightly called it a breach. A run now has no extra turn later than 0.2 s after its last planned one.
+
+**It does little for a crowded hub.** In `twin-hubs`, the larger hub has about 700 sessions for 384 slots. Slots are dear there, so nearly every phone drafts, and only 7% of turns could run ahead. Its verifier stayed 85% busy.
