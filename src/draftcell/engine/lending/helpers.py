@@ -129,10 +129,10 @@ class Helper:
 
     @property
     def turn_s(self) -> float:
-        """A run's tokens do not travel one by one. So a helper that is half empty need only gain half a batch."""
+        """A run's tokens do not travel one by one. So a helper that is half empty need only gain a batch."""
         speed, sessions = self.stock.speed, self.stock.sessions + self.sessions
         if self.may_run and 2 * sessions < slots(speed):
-            return turn_s(speed, sessions) + speed.batch_s / 2
+            return turn_s(speed, sessions) + speed.batch_s
         return turn_s(speed, sessions) + loan_s(speed, self.round_trip_s, self.sessions, self.round_s)
 
     @property
