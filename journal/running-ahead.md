@@ -48,6 +48,10 @@ Their verifiers are now 97% busy. The rest is the timer's lateness and the makin
 
 ## What went wrong
 
+**A wrong token.** A tester of admission found this within a quarter of an hour, by reading, and then got it in 4 of 399 replies on a real hub whose phones kept leaving and resuming. A session can then be in a running batch and a queued one, at the same position.
+I had guarded against that by whether its run was in a batch. But a run whose reply has ended is in none, so both turns drew on it, and the second was given the token after the one that it asked for. My random test never queued a batch.
+A run is now owed to one turn from its submission until its answer, and a turn's tokens are read from its own position. No release had this.
+
 **A run that had left.** Where slots were scarce, a run waited for one for seconds, while its session moved to another verifier. It then had a turn on text that was long saved. No token was wrong, but the bench's checker rightly called it a breach. A run now has no extra turn later than 0.2 s after its last planned one.
 
 **It does little for a crowded hub.** In `twin-hubs`, the larger hub has about 700 sessions for 384 slots. Slots are dear there, so nearly every phone drafts, and only 7% of turns could run ahead. Its verifier stayed 85% busy.
