@@ -188,7 +188,7 @@ class Handover:
         no_room = not own.draining and crowded and (own.room > 0 or theirs.seats + sessions > own.seats)
         together = theirs.seats + own.phones
         slow = not own.draining and evidence.too_slow_to_return_to(own.batches, theirs.batches, together)
-        self.held = self.held or slow * f"the verifier of {name} is too slow for its sessions"
+        no_room |= slow
         # Whatever holds the move, since a slow verifier is then measured again.
         measure = slow or (self._thinning and MARGIN * successor.batch_s > load.batch_s)
         self._poll(successor, planned=True, measure=measure)
