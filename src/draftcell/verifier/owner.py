@@ -29,6 +29,7 @@ from draftcell.verifier.shares import (
 
 LINGER_PART = 0.25  # of a batch's fixed cost
 LONGEST_LINGER_S = 0.01
+VAIN_SMOOTHING, MOST_IN_VAIN = 0.05, 0.75
 PACKING_S = 0.002  # for a slice to reach the verifier
 EARLY_STEP_S = 0.002
 SHORT_BATCHES = 0.01  # that may start late or not be full. Fewer would save less than the staler drafts cost.
@@ -58,6 +59,8 @@ class VerifierOwner:
         self._early_s, self._ended_at = ROUND_S, 0.0  # slices are asked for this much sooner than they are due
         self._drafted = 0  # in the last batch
         self._linger: Timer | None = None
+        self._in_vain = 0.0  # the part of its recent waits for slices that ended without them
+        self._last_call: Timer | None = None
         self._cost = VerifierCost(slots(verifier))
         self._probes = Prefill(verifier, self._cost)
         self.runner = BatchRunner(verifier, self._probes, self._cost, clock, on_batch and partial(_untag, on_batch))
@@ -75,8 +78,9 @@ class VerifierOwner:
 
     def submit(self, worker: int, given: Slice) -> None:
         self._packer.add(tenant := self._tenants[worker], given)
-        if given.rows:
-            self._awaited.discard(tenant)
+        if given.rows and tenant in self._awaited:
+            self._awaited.remove(tenant)
+            self._in_vain -= VAIN_SMOOTHING * self._in_vain * (not self._awaited)
         self._feed()
         if given.rows:
             excess, batch_s = self._excess[worker], self._cost.fixed_s
@@ -131,17 +135,32 @@ class VerifierOwner:
         self._invited = invited | {tenant: (at := max(min(at, now + 2 * ROUND_S), rested_at), rows)}
         tenant.invite(at - self._early_s)
 
-    def _feed(self) -> None:
-        """A batch that is not full waits for the running one, and then a little for the slices that are due."""
+    def _feed(self, last_call: bool = False) -> None:
+        """A batch that is not full waits for the running one, and then a little for the slices that are due.
+
+        If those seldom come in time, it waits only for a `last_call`, just before the running one ends.
+        """
         runner, packer, full = self.runner, self._packer, self._verifier.max_batch
-        while runner.batches == self._running < (2 if packer.rows >= full else not self._awaited):
+        lingers = bool(self._awaited) and self._in_vain <= MOST_IN_VAIN
+        while runner.batches == self._running < (2 if packer.rows >= full or last_call else not lingers):
             if not (batch := packer.pack()).jobs:
                 break
             self._running += 1
             self._drafted = sum([len(job.draft) for job in batch.jobs.values()])
             runner.ahead.room = self._room_ahead()
             runner.submit(list(batch.jobs.values()), 0, partial(self._verified, batch))
+        if (
+            self._in_vain > MOST_IN_VAIN
+            and runner.batches == self._running == 1
+            and packer.rows
+            and not self._last_call
+        ):
+            self._last_call = self._clock.call_at(runner.due_at - PACKING_S, self._call_last)
         self._answer(typical=True)  # a slice may have had only prefixes that were cached already
+
+    def _call_last(self) -> None:
+        self._last_call = None
+        self._feed(last_call=True)
 
     def _room_ahead(self) -> int:
         """Nothing runs ahead while any worker has a turn or prefill that should go first."""
@@ -161,14 +180,17 @@ class VerifierOwner:
         self._early_s = min(max(self._early_s + EARLY_STEP_S * (short - SHORT_BATCHES), 0.0), ROUND_S)
         self._ended_at = verified.end
         self._awaited = {each for each, due in self._invited.items() if due[0] <= verified.end and not each.unanswered}
-        if self._linger is not None:
-            self._linger.cancel()
+        for timer in self._linger, self._last_call:
+            if timer is not None:
+                timer.cancel()
+        self._last_call = None
         if self._awaited:
             linger_s = min(LINGER_PART * self._cost.fixed_s, LONGEST_LINGER_S)
             self._linger = self._clock.call_at(self._clock.time() + linger_s, self._stop_lingering)
         self._feed()
 
     def _stop_lingering(self) -> None:
+        self._in_vain += VAIN_SMOOTHING * (1 - self._in_vain) * bool(self._awaited)
         while self._awaited:
             self._invited.pop(self._awaited.pop(), None)
         self._feed()
