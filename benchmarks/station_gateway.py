@@ -146,11 +146,13 @@ async def probe(fleet, url, probes, staff):
 
 
 def report(waits_s):
-    found = {way: 1000 * np.percentile(waits, [50, 90, 99, 100], method="higher") for way, waits in waits_s.items()}
+    found = {way: 1000 * np.percentile(waits, [50, 90, 99], method="higher") for way, waits in waits_s.items()}
     found["added"] = found["gateway"] - found["direct"]
-    for way, (p50, p90, p99, worst) in found.items():
-        refused = f"; {np.isinf(waits_s[way]).sum()} of {len(waits_s[way])} refused" if way in waits_s else ""
-        print(f"first token, {way}: p50 {p50:.0f} ms, p90 {p90:.0f}, p99 {p99:.0f}, worst {worst:.0f}{refused}")
+    for way, (p50, p90, p99) in found.items():
+        rest = ""
+        if waits := waits_s.get(way):
+            rest = f", worst {1000 * max(waits):.0f}; {np.isinf(waits).sum()} of {len(waits)} refused"
+        print(f"first token, {way}: p50 {p50:.0f} ms, p90 {p90:.0f}, p99 {p99:.0f}{rest}")
 
 
 def waited_s(process):

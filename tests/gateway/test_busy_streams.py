@@ -4,7 +4,7 @@ import asyncio
 import gc
 import threading
 import weakref
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, suppress
 from functools import partial
 
 from aiohttp import web
@@ -13,11 +13,12 @@ from client.stub_cell import Peer, in_loop
 from gateway.test_forgetting import ASK
 from gateway.test_gateway import serving
 
-from draftcell.client import Client
+from draftcell.client import Client, ClientError
 from draftcell.client.links import Links, ServerLink
 from draftcell.client.phone import Phone
 from draftcell.client.session import PhoneSession
 from draftcell.gateway import events, readers, riders, turnstile
+from draftcell.gateway.responses import memory
 from draftcell.models.replies import CallReader, Delta
 from draftcell.models.standin.words import Words
 from draftcell.protocol import phone as wire
@@ -168,3 +169,19 @@ async def test_a_rider_who_is_let_go_is_freed_with_her_replies_and_with_no_colle
                     await asyncio.sleep(0.05)
         finally:
             gc.enable()
+
+
+@in_loop
+async def test_a_round_of_enquiries_that_meets_a_closed_phone_leaves_no_cycle():
+    phone = Client(["ws://127.0.0.1:1"], "ada", remember=False)
+    phone.close()
+    gc.disable()
+    try:
+        with suppress(ClientError):
+            await memory._enquire({phone}, [], {})
+        await asyncio.sleep(0)
+        watched = weakref.ref(phone)
+        del phone
+        assert watched() is None
+    finally:
+        gc.enable()

@@ -264,13 +264,16 @@ async def _enquire(
                 errors.append(error)
 
     began = time.monotonic()
-    async with asyncio.TaskGroup() as enquiries:
-        for number, phone in enumerate(phones):
-            if (early_s := began + number * gap_s - time.monotonic()) > 0:
-                await asyncio.sleep(early_s)
-            enquiries.create_task(one(phone))
-    if errors:
-        raise errors[0]
+    try:
+        async with asyncio.TaskGroup() as enquiries:
+            for number, phone in enumerate(phones):
+                if (early_s := began + number * gap_s - time.monotonic()) > 0:
+                    await asyncio.sleep(early_s)
+                enquiries.create_task(one(phone))
+        if errors:
+            raise errors[0]
+    finally:
+        errors.clear()  # their tracebacks lead back here, and that cycle would keep every phone of this round
 
 
 def _not_held(key: str, field: str) -> ApiError:
