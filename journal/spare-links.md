@@ -46,7 +46,7 @@ On a storm day a rider asks once and is gone within seconds. In 24 simulated sec
 | No spares for a refused rider | Not built. A hub's refused crowd would then dial the new primary among its resumes. |
 | **The primary says when spares may wait** | Chosen (f19ac312) |
 
-The primary sets `spares_ms` to 10 s once eight more riders have left within that time than later. It takes that back with over 160 phones, with padded drafts, when a standby is unwell, and when a move is planned.
+The primary sets `spares_ms` to 10 s once eight more riders have left within that time than later. It takes that back with over 160 phones, with padded drafts, and when a standby is unwell. While a move is wanted it [hurries the spares](bugs/short-stays-hold-up-a-move.md) instead.
 A phone whose handshake was slow takes no notice. Any other opens its spares when its link is that old, or after 0.5 s of silence, which is about when a paused primary is replaced.
 
 `benchmarks/spares.py 2` simulates 20 such riders a second, with no TLS. These are the longest waits of those who were being served at the fault, in seconds: the median, the 90th percentile and the worst.

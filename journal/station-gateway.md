@@ -38,9 +38,9 @@ My first design made the session's id from the key alone, in d0bccd09. Its tests
 The id now covers the request as always. The price is a search of the phone's sessions at each such ask, which is charged to it, and was not timed.
 The phone never quotes such a session, since the cell's blocks may be those of the old notice. The reply is read with the new request's tools, so if a notice's tools change in between, a saved call may show as text.
 
-## Measured
+## The first measurements
 
-The goal was 1,000 streams at reading speed, and under 50 ms added to a first token at p99. **The streams hold, and the 50 ms is missed.** A cell has 1,000 seats, so the runs have 980 streams, and the probes and the staff have the rest.
+The goal was 1,000 streams at reading speed, and under 50 ms added to a first token at p99. The streams held, and the 50 ms was missed until [the second attempt](#the-second-attempt). A cell has 1,000 seats, so the runs have 980 streams, and the probes and the staff have the rest.
 
 `benchmarks/station_gateway.py` ran on four cores of a virtual machine whose other 28 were busy. The three servers and the callers shared those four. There was no TLS, and the model was the stand-in. A p99 is of 200 or 240 probes each way, so it is their second or third worst.
 
@@ -72,10 +72,66 @@ I had suspected a probe that waits for ever. None did. The gateway was out of CP
 - The second starved streams, to 0.2 tokens a second, on crowded cores where reading acks alone filled the turns. Now none waits over 0.4 s.
 - One or two streams a turn, with a wait of up to 1 s, added 173 and 174 ms at p99. That is within the spread of the runs, so it was not kept.
 
+## The second attempt
+
+**In four runs of a minute the gateway added 14 to 21 ms at the median, and 4 to 49 ms at p99. The one long run of the final design missed, with 357 ms.** The tail had been blamed on the load, and was mostly the garbage collector.
+
+### The limits
+
+980 streams make 5,200 events a second. The kernel's part is a read and a write for each, with 2,000 heartbeats on spare links, and it took a fifth of the gateway's time: about 30 µs a token. The whole was 145 to 160 µs.
+So the kernel alone would allow six times as many streams, and the rest is the interpreter, probably missing its caches on a thousand riders' objects. A new rider needs one handshake with the cell, which a direct phone also pays, and one HTTP connection. The least that a gateway could add is so a few milliseconds.
+
+### Was the benchmark measuring itself?
+
+It could have been. The gateway shared its cores with the cell and the callers, and four probes ran in a closed loop, so a pause of any length delayed only four.
+Now the gateway has a core, and ten probes a second each way keep to a timetable. In the table's runs they began at most 5 ms late at p99, the gateway waited for its core 1 to 2% of the time, and the primary took 54 to 59% of another.
+The old code does no better under this benchmark than under the first, which had given it 86, 156 and 162 ms that day.
+
+### Each change alone
+
+A trace gave each probe's steps, each collection, and each turn of the loop that took over 20 ms.
+
+| Change | What it gained |
+| --- | --- |
+| The ask does not wait for the key that seals a stored response. The enquiry goes first on the same link, so its answer still comes before the admission. | That step took 15 ms at the median, and now takes 0.1 |
+| The loop stands still for up to 2 ms while a free thread reads a body | 1.5 ms for 8 at the median, and 2.3 for 48 at p99. The likely cause was that a busy loop gives the interpreter up at each system call, and takes it back before the thread has woken. |
+| A reply's text is kept in a buffer, and not as two lists of pieces | A young collection every 12 s, for every 3 s. Each still took about 50 ms. |
+| A token passes through three generators in place of seven, and the riders' timers share a wheel | Not timed alone. With all changes the gateway takes 78 to 80% of its core, for 83 to 91%. |
+| No young collections | Those pauses of 50 ms are gone. Each had walked 45,000 objects, most of them the streams' latest futures, frames and timers, which die by themselves. |
+| A closed phone and a finished reply leave no cycles, and the full collection is hourly | See below |
+
+Two attempts at the collector failed:
+
+- **A young collection after 500,000 objects, in place of 20,000.** It came once, took 566 ms, and gave 570 ms at p99.
+- **After a million, with the full collection every five minutes, as a server has it.** That passed a benchmark of one minute, which simply ended first. In a run of three minutes, with the timer at 150 s, the collection took 1.5 s for 2,000 riders. It added 2,061 ms at p99, and five probes were refused.
+
+A collection costs by the objects that live, and was needed only because every rider and reply was left as a cycle. So those cycles are now broken where a reply ends and a phone closes, and a test watches a rider being freed with the collector off.
+Her text so leaves memory at once, where it took up to five minutes. On real processes, a hundred riders then left no garbage at all. What an error leaves in a cycle may now stay for an hour.
+
+### The runs
+
+They ran on four cores of a virtual machine whose other 28 were busy, with no TLS and the stand-in. Each had 400 probes each way, so a p99 is the fourth worst. A difference of two such figures is noisy, as the 4 shows.
+
+| In the order run | The gateway's core | p99 through it | p99 direct | Added at p50 | p90 | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| New, with the trace | 83% | 170 ms | 131 | 20 | 25 | 39 |
+| New | 78% | 149 | 122 | 14 | 23 | 27 |
+| Old | 91% | 245 | 122 | 49 | 75 | 123 |
+| New, 996 streams and 200 probes | 77% | 175 | 126 | 14 | 20 | 49 |
+| New | 80% | 174 | 170 | 21 | 22 | 4 |
+| Old | 83% | 236 | 122 | 44 | 65 | 114 |
+
+Those runs came before the cycles were broken, and were too short for any collection.
+
+The final design then ran for 200 s, with 2,000 probes each way, so the gateway had its most riders and was letting others go. No collection came, but it added 53 ms at p50, 143 at p90 and **357 at p99**, and took 371 MB.
+The machine's load was 55 by then. Direct probes took 111 ms at the median in place of 71, and the cell gave only 4.8 tokens a second, so the machine is the likely cause. The earlier long run had added 21 and 39 ms at p50 and p90. There was no time to repeat it on a quiet one.
+
+No text was wrong and no probe was refused. A cell has 1,000 seats in all, so no run can have 1,000 streams and a probe. Of the 996, the cell seated 994 beside the probes. Of 1,000 it seated 999, which ran at 5.1 tokens a second, and refused half of the probes.
+
 ### What is left
 
-At the median, a new rider spent 20 ms on her token's check, which a direct phone also pays, 9 on the thread that reads her body, 15 fetching the key that seals her stored response, and 66 waiting for the cell. The key could be fetched beside the ask.
-The tail follows the gateway's load. Two thirds of its time is in the interpreter, spread over some 200 calls a token and three links a rider. Only a link that carries many riders, or a second process, would halve that. Neither was built.
+The hourly collection still stops a full gateway for over a second. At four fifths of a core it has little slack, and a neighbour on that core undoes all of this: one run with a crowded core added 553 ms at p99. TLS was not measured.
+Only a link that carries many riders, or a second process, would halve its CPU. Neither was built.
 
 ## The playbook
 

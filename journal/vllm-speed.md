@@ -1,7 +1,7 @@
 # The vLLM engine's speed beside `vllm serve`
 
 [The first comparison](vllm.md#beside-vllm-serve) gave 0.82, 0.95 and 0.74 of `vllm serve` for 1, 8 and 64 riders, where the goal was 0.9. With guesses it gave 2.7, 1.5 and 0.81, where the goals were 2 for one rider and 1 for 64.
-**With guesses, 64 riders still lose: 0.92.** The other goals are now met in the median, but not in every round.
+The changes below met the other goals in the median, but not in every round. With guesses, 64 riders still got 0.92, until [their price was mended](#the-price-of-a-guess).
 
 Everything here is SmolLM2-135M-Instruct in fp32 without compiling, on four cores of a virtual machine whose other 28 were busy.
 
@@ -93,3 +93,50 @@ The cause was not found. It may be the unbound thread, or the machine's drift.
 Guesses have little to gain on a CPU. With 64 rows it is bound by arithmetic: a guessed token cost 1.7 ms, and a plain one 2.6 with its part of the fixed cost.
 A guess must so be right two times in three merely to break even. The server checked about one for each rider, and the six rounds gave 0.89 to 1.02 of the rate without them.
 So they may cost a little. First tokens came later too, in 2.5 to 5.8 s for 1.4 to 2.3, which suggests that guesses take time from waiting prompts. That was not pursued.
+
+## The price of a guess
+
+A trace of every batch showed where the rest went. The verifier was busy for 95 to 99% of a turn, so it was not the gaps or the gateway. **The price of a checked token swung between 0 and 9 tokens,** where about 0.8 is right.
+At 0 a batch took every guess that it had time for, 340 of them, and lasted 1.4 s. Above 1 it took none, not even a certain one.
+
+The price is that of a second of the verifier, which the market works out from the price of a slot and from what guesses add to a turn, net of their own price. A phone's drafts follow a price slowly, but the server's guesses follow it at once, so that loop overshot.
+And with exactly as many riders as slots, the price of a slot climbs to 9 or more though nobody is left out. That harms nothing else here, and was left.
+
+| Option | Verdict |
+| --- | --- |
+| Take the count of guesses that gives each batch the most tokens a second, as the rivals do | Not built. It ignores the time that phones' drafts take, so it would have served only cells where nobody drafts. |
+| **Keep that second's price between what bare turns would yield in it, and what turns do yield** | Kept, for a server that has a corpus |
+| Share the riders' system prompt, which is most of each prompt. Prefill is a third of the time. | Not tried. It is shorter than the 256 characters that a shared part must have, and `vllm serve` does not share it either. |
+
+| 64 riders, one turn each | Guesses checked | Right | Price |
+| --- | --- | --- | --- |
+| Before | 5,944 | 56% | 0 to 8.8 |
+| After, two runs | 3,766; 4,990 | 91%; 90% | 0.7 to 0.8 in the first |
+
+The simulator does not show the swing, perhaps because its costs have no noise. Five cells of 8 to 200 riders, with a CPU's costs or a GPU's and three seeds each, gave the same tokens to within 1% with the bound and without.
+
+**The benchmark also leaned one way.** It left out a warm-up of 7 s, in which `vllm serve` does little but prefill, while a cell makes tokens for its first riders and prefills the rest later. It now also counts from the first ask. The figures after the warm-up are kept.
+
+### The rounds
+
+Each engine had one thread on two cores, and the standby had two more. Turns lasted 5, 8 and 45 s, and the cells ran with `--inexact`, which in fp32 only skips the trial. A wrapper kept the idle servers on other cores.
+
+These are tokens a second after the warm-up, and then from the first ask. The machine's load was 30 to 55.
+
+| Round | | 1 rider | 8 riders | 64 riders |
+| --- | --- | --- | --- | --- |
+| First | `vllm serve` | | | 170 |
+| | The cell | | | 146 |
+| | With guesses | | | 144 |
+| Second | `vllm serve` | 16.6; 16.2 | 98; 89 | 178; 154 |
+| | The cell | 16.8; 15.4 | 116; 101 | 162; 143 |
+| | With guesses | 58.8; 54.9 | 152; 132 | 198; 182 |
+| Third | `vllm serve` | 18.4; 17.7 | 91; 80 | 158; 137 |
+| | The cell | 12.2; 11.1 | 75; 63 | 132; 117 |
+| | With guesses | 37.8; 40.3 | 114; 101 | 31; 27 |
+
+One more round was stopped, since other programs took its cores. The two cells had given 87 and 24.
+
+**So "no loss at 64" held in one round, at 1.11, and is not shown.** The cell with no drafts gave 0.84 to 0.91 there, which is less than before. The same work's cost changed by a third from one turn to the next, so these rounds cannot settle a tenth.
+
+The 31 has a cause of its own. Those engines had started on crowded cores, and the primary had fitted 38 ms for each sequence, where the truth was about 3. So it seated one or two riders for most of the turn, and such batches cannot correct that cost. That was not mended.
