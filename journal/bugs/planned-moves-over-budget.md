@@ -177,6 +177,11 @@ A standby's estimate of its turns is too rough for that term, since it follows t
 The gap now has 100 visits for each rider, which also allows for the phone's own resume and its first turn. With 70, the simulated drain was still late. It adds about 0.15 s to the budget of a real cell of 1,000.
 `test_a_drain_allows_for_the_cpu_that_its_successor_needs_to_resume_the_riders` in `tests/sim/test_starved_servers.py` shows it.
 
+## A slow verifier's cell went to the cold standby
+
+A shifted test showed this: in one seed of ten, a cell that left a slow verifier resumed 0.3 s late. It went to the first standby that was clearly quicker, and that was the idle one. The warm one seemed slow, since each of its batches was prefilling the cell's copies.
+Once a cell is leaving, a warm standby now need only be clearly quicker than the primary's worst batches. `tests/sim/test_late_leaving.py` runs ten seeds, of which one failed without that.
+
 ## A home whose verifier is lastingly slow
 
 A fixer of the pool saw late returns to such a home in `chaos`, at d6230576: 3.95 s in the `third` fleet of seed 77001315, and 2.4 s in the `hub` of 60005946. They were not traced, and are open.

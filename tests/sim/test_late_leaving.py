@@ -11,7 +11,7 @@ def test_replies_resume_when_a_verifier_with_much_cold_text_becomes_slow():
     verifier = {"max_batch": 1, "fixed_ms": 30, "prefill_token_ms": 2, "jitter": 0.2, "cache_tokens": 8000}
     riders = {"prompt_bytes": [400, 2000], "reply_tokens": 300}
     groups = [riders | {"count": count, "cell": cell} for cell, count in enumerate((14, 4, 4))]
-    for seed in range(3, 6):
+    for seed in range(3, 13):
         sim = fleet(verifier, *groups, seed=seed, lend=False)
         sim.run_for(8)
         sim.faults.inject("slow_verifier")

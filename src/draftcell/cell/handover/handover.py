@@ -7,6 +7,8 @@ to reach the shaper or to be rid of relays. It earns no extra time, so the succe
 from collections.abc import Callable
 from math import inf
 
+from msgspec.structs import replace
+
 from draftcell.cell.handover import evidence, rule
 from draftcell.cell.handover.homecoming import USUAL_S, Crowds
 from draftcell.cell.handover.reach import PhoneReach
@@ -35,7 +37,11 @@ def _warm(roomy: Successor, fit: list[Successor], listed: list[Successor], pligh
     """As in an election, a cached text counts for more than room for its turns, since it may take many rounds.
 
     A primary whose writes go unconfirmed may itself be deaf. So a warm standby that it does not hear is asked once.
+
+    A warm one's batches are long with the copies that they prefill. The cell is leaving anyway, so they are compared
+    with this verifier's worst, and not with its best.
     """
+    plight = plight._replace(batches=replace(plight.batches, least_s=plight.batches.most_s))
     rivals = fit[: fit.index(roomy)]
     if plight.reason == rule.UNCONFIRMED:
         rivals += [each for each in listed if each not in fit and each.passed_over_at == -inf]
