@@ -52,10 +52,17 @@ def test_flow_comes_near_the_ceiling_and_beats_its_rivals(name, part, length):
 
 
 def test_where_the_turns_are_just_enough_no_reader_runs_out_of_text():
-    scenario = small("token-cost")
-    readers, least_floor = run(scenario), run(scenario, floor_tokens_s=2)
-    assert readers.on_time > 0.95 > 0.85 > least_floor.on_time
-    assert readers.slowest_5_percent_tokens_s > 4 and readers.goodput_tokens_s > 0.85 * least_floor.goodput_tokens_s
+    """One run counts only about 15 asks, so the riders of four are added up."""
+    first = small("token-cost")
+    scenarios = [replace(first, seed=first.seed + more) for more in range(4)]
+    readers, least_floor = [run(each) for each in scenarios], [run(each, floor_tokens_s=2) for each in scenarios]
+
+    def on_time(reports):
+        return sum(each.on_time * each.counted_asks for each in reports) / sum(each.counted_asks for each in reports)
+
+    assert on_time(readers) > 0.95 > 0.85 > on_time(least_floor)
+    for ours, theirs in zip(readers, least_floor, strict=True):
+        assert ours.slowest_5_percent_tokens_s > 4 and ours.goodput_tokens_s > 0.85 * theirs.goodput_tokens_s
 
 
 @pytest.mark.parametrize(("policy", "figure"), [("loose", "rounds_own_lengths"), ("lockstep", "rounds_one_length")])
