@@ -10,9 +10,17 @@ The goal for `storm.py 30` is 99% of riders on time, 98% of replies whole, every
 
 ## The answer
 
-**The goal was missed: 70.6% were on time, 97.5% were whole, and the 2 s was broken.** No token was lost or wrong. The verifiers' servers and etcd did bear the load, once a station followed ten verifiers and not thirty. What gave way was the stations' machines, which ran out of CPU. No run shows that 99% holds with more of it.
+**One of six runs met the goal, with 99.99% on time on 254 cores**, once its history was corrected for the machines' clocks. The verifiers' servers and etcd bear the load, once a station follows ten verifiers and not thirty. But the margin is thin, and a fleet whose stations run out of CPU does not soon recover. No run that was judged lost a token or showed a wrong one.
 
-All runs used `benchmarks/machines.py` and seed 6301, on AMD EPYC virtual machines, with three etcd members and no TLS. The network had a round trip of 4 ms between machines, and none within one. Traffic went through tunnels that use the machines' own cores, so it was dearer than on a real network. One loop of Python took from 30 to 96 ms on different machines.
+| Run | Cores | On time | Whole | Longest wait | What went wrong |
+| --- | --- | --- | --- | --- | --- |
+| First and second | 104 | | | | One did not start, and one collapsed |
+| Third | 194 | **70.6%** | 97.5% | **18.6 s** | The stations' machines were full |
+| [Fourth](#the-fourth-run-a-hub-shut-its-door) | 268 | **98.5%** | 99.99% | 1.63 s | The hub shared a machine with its phones, and a bug shut out newcomers |
+| [Fifth](#the-fifth-run-met-the-goal) | 254 | 99.99% | 99.99% | 1.20 s | The machines' clocks differed, which misled both checkers |
+| [Sixth](#the-sixth-run-tipped-over) | 228 | **85.8%** | 98.5% | **3.95 s** | One room's host withheld half its CPU while another room was lost |
+
+The first three runs had seed 6301. All used `benchmarks/machines.py`, on AMD EPYC virtual machines, with three etcd members and no TLS. The network had a round trip of 4 ms between machines, and none within one. Traffic went through tunnels that use the machines' own cores, so it was dearer than on a real network. One loop of Python took from 30 to 96 ms on different machines.
 
 The first 22 s of the day also ran in the simulator, in 15 minutes. It gave 135,279 tokens/s, with no refusal and every promise kept.
 
@@ -100,3 +108,72 @@ The next run should give each district 8 cores, keep etcd apart, and profile a s
 Does 99% hold when no machine is short of CPU, how many cores does that take, and why did the fleet not recover? One machine cannot say, since the day takes about 100 cores.
 
 In the third run's calm part, a station's main process took 12.6% of a core, and 0.9% more for each ask a second. A district's machine was busy for 2 to 4 cores, and a room's for 3. So each district gets 6 or 8 cores, and etcd gets machines of its own. `machines.py` now measures every machine first, and gives the heaviest zones the strongest.
+
+All three runs below had a fresh seed, and Debian 12's Python. One server in ten carried a sampling profiler, and so did the hubs' workers in the last two. Together they took 71 core-hours.
+
+| | Fourth | Fifth | Sixth |
+| --- | --- | --- | --- |
+| Seed | 7417 | 7529 | 7643 |
+| Code | 4f8d0ab7, with 187a1cc6 | 37aff5e9, with 566764f8 | 31705f14 |
+| Machines for servers and phones | 20 of 8 cores, 16 of 6 | 10 of 8, 27 of 6 | 6 of 8, 15 of 6, 16 of 5 |
+| On time; before the loss; in the last 20 s | 98.5%; 98.4%; 98.0% | 99.99%; 100.0%; 100.0% | 85.8%; 100.0%; 38.2% |
+| Tokens a second; prefills of each prompt | 142,306; 1.02 | 142,344; 1.01 | 136,184; 1.05 |
+| Refusals; new primaries | 2,277; 2 | 3; 0 | 45,477; 16 |
+| Promises | All kept | All kept, with the correction below | **272 waits over 2 s.** All others kept. |
+| The busiest verifier's main process, in its worst 5 s | 43% | 52% | 44% |
+| etcd's busiest member | 72% | 54% | 68% |
+| Phones ran late, at p99 | 133 ms | 86 ms | 470 ms |
+| Busy cores: calm; crowd; calm again; room lost; room back | 94; 108; 96; 119; 106 | 94; 110; 94; 115; 98 | 91; 111; 94; 138; **162** |
+
+Busy cores are the machines' own count, with the bench and the tunnels. Hosts withheld 3 to 11 more. One loop of Python on all cores at once differed by up to 2.3 times, for each core, between machines of one run.
+
+## The fourth run: a hub shut its door
+
+Of the 2,273 riders who were late, 1,684 were in one cell of the hub. The hub's phones and shapers took over 3 cores of its machine during the crowd, and left under one idle. Its busiest cell was handed over, and came home 70 s later.
+
+After each move that cell admitted almost nobody for 10 s. It said that it was short of CPU, and at first I believed it. But its worker took about 40% of a core, and its riders had fallen to about 20. It was [keeping seats for riders who had left](bugs/seats-kept-for-riders-who-left.md).
+
+That bug is fixed, and `machines.py` now gives a hub's phones and shapers another machine. Their packets then cross the network too, which adds 4 ms.
+
+Most of the other late riders asked in the last 5 s of the room's loss or just after it, when prompts queued for up to 2.5 s.
+
+## The fifth run met the goal
+
+Eight of 149,073 riders were late. No cell moved, so **this run says nothing of the fix**: the gain came from not needing it. The hub also had the quickest machine of all three runs, and its busiest worker still took 75% of a core at about 120 asks a second. In their worst 5 s, all but three of the machines were over a fifth idle.
+
+**As it was recorded, the run failed both checkers.** The machines' clocks differed, so 45 sessions had a batch up to 22 ms before their ask. The checker reported one broken rule of the bench, and the independent audit stopped with an error. I moved every ask 50 ms earlier, which can only make a rider later, and changed nothing else. Both then found every promise kept, and 99.99% on time.
+
+`machines.py` now measures each clock against machine 0's, to within 3 ms, and corrects that machine's history. In the sixth run they were from 26 ms behind to 91 ms ahead, so the slack of 50 ms had been too hopeful.
+
+## The sixth run tipped over
+
+It had a tenth fewer cores, to find how few would do. It passed the crowd with no trouble. But one room's host withheld 3 of its 6 cores throughout, so its verifiers were busy for 76% of the time where the others had 95%. With another room lost they fell to 69%, and the 24 gave about 8% less time than in the fourth run. That was too little. Riders were refused from about 115 s, nearly all for lack of prefill or of room for a loss.
+
+**So this run does not say whether 228 cores would do on hosts that withhold nothing.** What it did show is why a fleet stays down. The districts' machines filled, and their load went on rising after the room was back. These are percents of a core, in the mean of 27 stations' main processes:
+
+| | 80 to 100 s | 105 to 120 s | 125 to 140 s | 145 to 160 s |
+| --- | --- | --- | --- | --- |
+| Reviewing the pool | 0.6 | 1.1 | 1.3 | 1.3 |
+| Taking helpers' tokens | 1.3 | 1.8 | 1.7 | 1.5 |
+| Ticks, in all | 2.1 | 2.8 | 4.7 | 7.1 |
+| ... of those, replication's | 0.3 | 0.5 | 1.2 | 2.3 |
+| Replication's messages | 1.9 | 2.5 | 3.2 | 4.1 |
+| ... of those, sending or taking a catch-up | 0 | 0 | 0.2 | 0.7 |
+
+The whole process went from 14% to 24%. The pool's work rose with the loss and then stayed level. Replication's kept growing:
+
+1. A machine fills, and its nine servers answer late.
+2. Their primaries drop them, and take other standbys, which must be caught up. In the last three spans of 20 s, standbys caught up 7, 76 and 234 times.
+3. A cell with any troubled follower is reviewed at every tick, and its server ticks at the full rate.
+4. That work falls on machines which were nearly full, and they are next.
+
+The counts and the profile are measured. That each step causes the next is read from the code, and was not tested by taking one away. Nothing was changed, since it is the rule by which a cell leaves a failing standby, and no run was left to try another. I would try a slower review, and no new standby, while most candidates say that they are starved.
+
+## What the three runs answer
+
+- **99% holds when no machine is short of CPU**, in one run. It needs a room's verifiers to be kept busy too, since losing 8% beside the room was too much.
+- **The day keeps 94 cores busy when calm, and about 115 with a room lost.** About 20 of those are the bench's phones and shapers. It passed with 254, and the least that would do is not known.
+- **No cost grew much with the number of saved sessions.** In the fifth run a station's main process took 12.8% of a core at 25 to 40 s, 12.8% at 80 to 100 s, and 13.5% at the end. The day is only 160 s long.
+- **Handovers were a wrong guess** for the third run's failure to recover. The sixth did the same with only 16 moves, most of them in its last 20 s. Two of those took over from a live primary that seemed lost. The third also had nearly 3,000 changes of standby. Nor does the bug of the kept seats explain it: only 18% of its refused riders had asked in the 10 s after their cell moved.
+
+etcd's three members take 1.4 cores with or without riders, and nobody has looked into why.

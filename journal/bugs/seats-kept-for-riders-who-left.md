@@ -6,7 +6,7 @@ Found by: [a storm day on many machines](../storm-on-many-machines.md)
 
 ## How it showed
 
-A cell with 40 to 120 asks a second was handed over twice. Each time it admitted almost nobody for the next 10 s, while the replies under way fell to about 20. It said that it was short of CPU, or of shares, though its process used under 40% of a core for most of that time.
+A cell with 40 to 120 asks a second was handed over twice. Each time it admitted almost nobody for the next 10 s, while the replies under way fell to about 20. It said that it was short of CPU, or of shares, though its process used about 40% of a core for most of that time.
 
 ## What causes it
 
