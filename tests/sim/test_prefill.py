@@ -651,8 +651,22 @@ def test_a_primary_that_keeps_stalling_and_has_no_successor_shows_its_tokens(may
         sim.faults.hang_verifier(machine)
         if not may_claim:
             sim.faults.cut_from_records(machine)
-    sim.faults.stutter(sim.primary())
-    sim.run_for(3.5)
+    if may_claim:
+        sim.run_for(3)  # until the standbys know that they have hung
+    sim.faults.stutter(old := sim.primary())
+    for _ in range(4):
+        assert len(flowing(sim, 1.6)) == service(sim).scheduler.running >= sessions > 0
+        assert sim.primary() is old
+
+
+def test_a_primary_that_keeps_stalling_gets_its_cell_back_from_a_successor_that_turns_out_to_have_hung():
+    sim = shared(still_cold)
+    sessions, old = service(sim).scheduler.running, sim.primary()
+    for machine in sim.members()[1:]:
+        sim.faults.hang_verifier(machine)
+    sim.faults.stutter(old)
+    sim.run_until(lambda: sim.record(0).primary.name != old.name, 1, "a standby to take over")
+    sim.run_until(lambda: sim.record(0).primary.name == old.name, 5.6, "the cell to come back")
     assert len(flowing(sim, 3)) == service(sim).scheduler.running >= sessions > 0
 
 

@@ -335,8 +335,13 @@ def test_a_short_copy_that_took_a_new_stamp_in_the_doubt_does_not_outlast_it(kep
     assert answer_to(sim, since) is True
 
 
+def has_a_new_stamp(table):
+    """Two lines' stamps meet in the present line, or in a joint one if both have aged (`lines.joint`)."""
+    return any(line_of(stamp) in {table.line, *table.joint_lines} for stamp in table.stamps())
+
+
 MOMENTS = {
-    "two copies have met": lambda primary: primary.table.line in map(line_of, primary.table.stamps()),
+    "two copies have met": lambda primary: has_a_new_stamp(primary.table),
     "its census is over": lambda primary: primary.doubt.found,
     "it is in step": lambda primary: primary._copy.in_step_epoch == primary.epoch,
     "it has met the note": lambda primary: primary.doubt.found and primary.doubt.found.short,
