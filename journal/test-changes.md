@@ -654,3 +654,16 @@ Its new messages moved the simulator's random draws. Neither failure was a fault
 | A primary that keeps stalling, beside standbys that may claim | The standbys hung just as the stalls began, so one took over before it knew, and gave the cell back 5 to 6 s later. The test wanted a token for every rider by 6.6 s. The primary runs every 0.75 s, and the last rider's came at 6.5 or at 7.2 s. It was 7.2 s in one seed of eight before that commit, and in four after. | It is now two tests. Where the standbys know that they have hung, the primary must keep its cell, and every rider must get a token in each 1.6 s, which is stricter. Where they do not, the cell must be back by 6.6 s, and every rider must have a token within 3 s of that. **That is easier for the last rider.** |
 
 So a rider can wait for about 7 s when all three of a cell's servers ail at one instant. That was so before, and it was not mended.
+
+## From 37aff5e9 to e161a40a
+
+A tester who wrote none of these read them, and ran none. No checker changed.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| c3d4059a | Seed 60005946 had to pass, is late again, and gives way to an expected failure with no seed. | Looser. Its bug had never been mended and is among the known issues, but no whole run now shows it. |
+| e161a40a | A stalling primary's standbys first get 3 s to learn that they have hung. A second test has the old timing. | The first is stricter, with four spells and no move. The second is looser: the cell may be away for 5.6 s, and all riders need a token only in the 3 s after that, where it was by 6.6 s. So no test holds that history to the 5 s. |
+| e161a40a | The moment at which two copies have met is also known by a joint line. | As strict. It only chooses when the fault strikes. |
+| accebced | Riders on time are added up over four seeds, for one. | The limits are the same, and the rates are checked in each run. One run may now fall under 95%. |
+| 562309ff | Ten seeds, for three. | Stricter. |
+| 7be22e37, 9c2d1658, 12ac8bad, d59c1399 | A rename, imports and new tests. | As strict. |
