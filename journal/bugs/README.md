@@ -9,6 +9,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A verifier that started on crowded cores keeps refusing riders](crowded-start-keeps-its-costs.md) | open | a tester of the vLLM engine |
 | [A new primary refused every newcomer for 10 s](seats-kept-for-riders-who-left.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
 | [A hub's servers cannot start on conda-forge's Python](hub-needs-memfd.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | fixed, but for a late resume that no longer shows | `chaos`, in seed 65000179 of the fleet `hub` |

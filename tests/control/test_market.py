@@ -45,3 +45,13 @@ def test_the_servers_guesses_are_priced_by_what_turns_yield_whatever_a_slot_cost
         check_prices.append(market.check_price)
     assert min(check_prices) > 0.79
     assert max(check_prices) < 0.86
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="crowded-start-keeps-its-costs.md")
+def test_a_verifier_that_was_measured_on_crowded_cores_comes_to_count_on_its_true_batches():
+    cost = VerifierCost(64)
+    for sequences in 1, 64, 64:
+        cost.observe(sequences, 0, 5 * (0.08 + 0.004 * sequences))
+    for _ in range(300):  # since it now admits one rider at a time
+        cost.observe(1, 0, 0.084)
+    assert cost.predict(64, 0) < 2 * (0.08 + 0.004 * 64)
