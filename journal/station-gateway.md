@@ -74,7 +74,7 @@ I had suspected a probe that waits for ever. None did. The gateway was out of CP
 
 ## The second attempt
 
-**In four runs of a minute the gateway added 14 to 21 ms at the median, and 4 to 49 ms at p99. The one long run of the final design missed, with 357 ms.** The tail had been blamed on the load, and was mostly the garbage collector.
+**In four runs of a minute the gateway added 14 to 21 ms at the median, and 4 to 49 ms at p99. Both longer runs of the final design missed the 50 ms, with 136 and 357.** The tail had been blamed on the load, and was mostly the garbage collector.
 
 ### The limits
 
@@ -124,7 +124,8 @@ They ran on four cores of a virtual machine whose other 28 were busy, with no TL
 Those runs came before the cycles were broken, and were too short for any collection.
 
 The final design then ran for 200 s, with 2,000 probes each way, so the gateway had its most riders and was letting others go. No collection came, but it added 53 ms at p50, 143 at p90 and **357 at p99**, and took 371 MB.
-The machine's load was 55 by then. Direct probes took 111 ms at the median in place of 71, and the cell gave only 4.8 tokens a second, so the machine is the likely cause. The earlier long run had added 21 and 39 ms at p50 and p90. There was no time to repeat it on a quiet one.
+The machine's load was 55 by then. Direct probes took 111 ms at the median in place of 71, and the cell gave only 4.8 tokens a second, so the machine is part of the cause.
+A run of 150 s, at a load of 31, added 25, 48 and **136 ms**, and the gateway took 89% of its core. Each past probe stays as an idle rider with a stored response, whose phone still ticks, hears heartbeats and asks about erasures. That is the likely cost, and was not traced. No run had a quiet machine.
 
 No text was wrong and no probe was refused. A cell has 1,000 seats in all, so no run can have 1,000 streams and a probe. Of the 996, the cell seated 994 beside the probes. Of 1,000 it seated 999, which ran at 5.1 tokens a second, and refused half of the probes.
 

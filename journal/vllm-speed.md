@@ -111,7 +111,7 @@ And with exactly as many riders as slots, the price of a slot climbs to 9 or mor
 | 64 riders, one turn each | Guesses checked | Right | Price |
 | --- | --- | --- | --- |
 | Before | 5,944 | 56% | 0 to 8.8 |
-| After, two runs | 3,766; 4,990 | 91%; 90% | 0.7 to 0.8 in the first |
+| After, the first two rounds | 3,766; 4,990 | 91%; 90% | 0.7 to 0.8 in the first |
 
 The simulator does not show the swing, perhaps because its costs have no noise. Five cells of 8 to 200 riders, with a CPU's costs or a GPU's and three seeds each, gave the same tokens to within 1% with the bound and without.
 
@@ -134,9 +134,13 @@ These are tokens a second after the warm-up, and then from the first ask. The ma
 | Third | `vllm serve` | 18.4; 17.7 | 91; 80 | 158; 137 |
 | | The cell | 12.2; 11.1 | 75; 63 | 132; 117 |
 | | With guesses | 37.8; 40.3 | 114; 101 | 31; 27 |
+| Fourth | `vllm serve` | | | 143; 123 |
+| | The cell | | | 144; 128 |
+| | With guesses | | | 143; 138 |
 
 One more round was stopped, since other programs took its cores. The two cells had given 87 and 24.
 
-**So "no loss at 64" held in one round, at 1.11, and is not shown.** The cell with no drafts gave 0.84 to 0.91 there, which is less than before. The same work's cost changed by a third from one turn to the next, so these rounds cannot settle a tenth.
+**So "no loss at 64" is not shown: the rounds gave 0.85, 1.11, 0.19 and 1.00.** From the first ask, the last three gave 1.19, 0.20 and 1.12. The cell with no drafts gave 0.84 to 1.00, which is less than before.
+In the fourth round only 76% of the guesses were right, and 15 riders still waited for a seat at the end, so its fitted costs may still have been off. The same work's cost changed by a third from one turn to the next, so these rounds cannot settle a tenth.
 
 The 31 has a cause of its own. Those engines had started on crowded cores, and the primary had fitted 38 ms for each sequence, where the truth was about 3. So it seated one or two riders for most of the turn, and such batches cannot correct that cost. That was not mended.
