@@ -4,9 +4,12 @@ from dataclasses import dataclass
 from math import inf
 
 import pytest
+from folders import piece
+from msgspec.structs import replace
 
 from draftcell.protocol.peer import UNKNOWN_BIRTH
 from draftcell.sessions.births import KnownBirths
+from draftcell.sessions.table import Table
 
 
 @dataclass
@@ -108,3 +111,13 @@ def test_a_jump_of_the_openers_clock_makes_no_session_younger(clock, jump_s, boo
     assert min(other.age_s(before), other.age_s(after)) >= 50
     tell(opener, other)
     assert min(other.age_s(before), other.age_s(after)) >= 50
+
+
+@pytest.mark.parametrize("earlier_first", [False, True])
+def test_a_reply_that_keeps_an_earlier_copys_further_tokens_is_as_old_as_that_copy(earlier_first):
+    earlier, later = replace(piece(1, stop=9), rank=(1, 1), born=100), replace(piece(1, stop=3), rank=(2, 1), born=200)
+    table = Table()
+    for each in (earlier, later) if earlier_first else (later, earlier):
+        assert table.merge(each)
+    session = table.get(earlier.session)
+    assert (len(session.tokens), session.born) == (9, earlier.born)
