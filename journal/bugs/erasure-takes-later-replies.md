@@ -118,6 +118,6 @@ Only dates tell those histories apart, and a wrong one would keep erased text. R
 
 A reply that quotes an earlier one, or repeats text from a gateway's memory, counts as old as that text. On a system other than Linux, a restart of a process counts as a loss of power.
 
-A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. If it hears of an erasure before its date is put right, it can spare one that began just before the freeze.
+A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. If it hears of an erasure before its date is put right, it can [spare an earlier reply](frozen-machine-spares-erased-text.md).
 
 `tests/replication/test_births.py` tests the stopwatches. In `tests/sim/test_later_replies.py`, the test of a power cut is expected to fail.
