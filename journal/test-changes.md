@@ -667,3 +667,40 @@ A tester who wrote none of these read them, and ran none. No checker changed.
 | accebced | Riders on time are added up over four seeds, for one. | The limits are the same, and the rates are checked in each run. One run may now fall under 95%. |
 | 562309ff | Ten seeds, for three. | Stricter. |
 | 7be22e37, 9c2d1658, 12ac8bad, d59c1399 | A rename, imports and new tests. | As strict. |
+
+## A second reading of three safety rules, at 9c2d1658
+
+A tester of saved state, who wrote none of them, read the tests that 4877a3ea, 92f272e4 and 91d434e6 changed, and the checker changes df12977a, 8f17edb7 and c87b2189. The verdicts above stand.
+The stale standby's test is looser by design, and it accepts any error. The two judges are looser only for a fast clock and for a stale copy in doubt. c87b2189 was read and its tests were run, but nothing more was planted for it.
+
+Eleven faults were planted, one at a time, and the tests of that rule were run.
+
+| Fault | Result |
+| --- | --- |
+| Any session with a known age is spared | Caught |
+| A quote, or a move, makes a session new (two faults) | Caught |
+| A winning copy's birth is ignored | Caught |
+| A reply keeps an earlier copy's tail, but not its birth | **Missed.** `tests/replication/test_births.py` now catches it. |
+| A full disk deletes a copy that nobody has merged | Caught |
+| An old folder is deleted although another of its cells has a session | **Missed.** `tests/disk/test_old_files_on_a_full_disk.py` now catches it. |
+| A second does not wait for held acks, in either way (two faults) | Caught |
+| The judge owes no stale copy in doubt, or counts every clock as a fifth fast (two faults) | Caught |
+
+On real servers with etcd, one fault kept erased text: [machines that were frozen with both clocks](bugs/frozen-machine-spares-erased-text.md).
+No earlier reply outlived its erasure after a pause, a sleep, a restart, another boot id, exchanged boot ids, a restore, a step of the date, a repeated request, two moves or a quote.
+A full disk that `recover --without` had given up brought back the other riders' replies, as its bug's file says, and never the erased rider's.
+
+The birth is a new saved field, and the exchange of stopwatches a new mechanism, though it replaced several and is for a listed bug. The format's number is unchanged, and the folders of every release still open whole.
+`variants` does not apply, since it skips binary files.
+
+### The arguments that no fix is possible
+
+These are behind the first two groups of [the known issues](../docs/known-issues.md). None of the fixes named here was built or tried.
+
+| Bug | Verdict |
+| --- | --- |
+| [Two etcds](bugs/two-primaries-unseen.md), [an earlier notice](bugs/replaced-notice-in-doubt.md), [a restored site](bugs/restored-site-serves-erased-text.md), [a missed upgrade](bugs/site-that-missed-an-upgrade.md), [an unread file](bugs/erasure-takes-unread-files.md), [a flood and a feigned signal](bugs/strangers-stall-a-cell.md) | Each holds. |
+| [A second text](bugs/copy-left-by-a-move.md) | It holds while a cell is silent. Otherwise the search is a matter of cost, as the list says. |
+| [Later replies are taken](bugs/erasure-takes-later-replies.md#what-is-left) | It holds if the whole fleet loses power, and for events that are too close. **It does not if only the cell's servers do.** They alone are told the stopwatches, but one reading dates all later sessions. Any other server that stayed up could have kept one, and it differs between the two histories. |
+| [A second retention](bugs/age-starts-again.md) | It holds for the upgrade, and until the sleepers reach the store. **It does not afterwards.** The edit that removes a cell could start a lease, which gives just the "at least" that is needed, with no date. And births can now tell the replies from before a removal from those after it, so a late note could be applied as a late erasure is. |
+| [A full disk](bugs/full-disk-keeps-expired-text.md#why-no-fix-is-possible) | **It overlooks two choices,** in saying that the file can only be deleted or kept. Each session has its own frames, and overwriting those in place needs no room, except on a file system that copies on write. Or a server could set room aside beforehand, and free it for one compaction. A folder from before 0.5.0 that is already full has no such room. |
