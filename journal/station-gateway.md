@@ -106,7 +106,8 @@ Two attempts at the collector failed:
 - **After a million, with the full collection every five minutes, as a server has it.** That passed a benchmark of one minute, which simply ended first. In a run of three minutes, with the timer at 150 s, the collection took 1.5 s for 2,000 riders. It added 2,061 ms at p99, and five probes were refused.
 
 A collection costs by the objects that live, and was needed only because every rider and reply was left as a cycle. So those cycles are now broken where a reply ends and a phone closes, and a test watches a rider being freed with the collector off.
-Her text so leaves memory at once, where it took up to five minutes. On real processes, a hundred riders then left no garbage at all. What an error leaves in a cycle may now stay for an hour.
+Her text so leaves memory at once, where it took up to five minutes. On real processes, a hundred riders then left no garbage at all. The full collection was then made hourly (9c2d1658).
+That was undone: what an error leaves in a cycle may hold a rider's text, and an hour is four times her retention. It runs every five minutes again.
 
 ### The runs
 
@@ -131,7 +132,7 @@ No text was wrong and no probe was refused. A cell has 1,000 seats in all, so no
 
 ### What is left
 
-The hourly collection still stops a full gateway for over a second. At four fifths of a core it has little slack, and a neighbour on that core undoes all of this: one run with a crowded core added 553 ms at p99. TLS was not measured.
+That collection still stops a full gateway for over a second, which no run here was long enough to show. At four fifths of a core it has little slack, and a neighbour on that core undoes all of this: one run with a crowded core added 553 ms at p99. TLS was not measured.
 Only a link that carries many riders, or a second process, would halve its CPU. Neither was built.
 
 ## The playbook

@@ -29,8 +29,7 @@ from draftcell.settings import Origin, TlsSettings
 PHONES = 256
 PHONES_WITH_REAL_DRAFTER = 2
 # A collection stops a full gateway for 50 ms however few objects are new, and for over a second if it looks at all.
-# So riders and their replies leave no cycles, and it is only for what errors leave. See journal/station-gateway.md.
-COLLECT_EVERY_S = 3600.0
+# So riders and their replies leave no cycles, and only the timed collection runs. See journal/station-gateway.md.
 COLLECT_AFTER_OBJECTS = 1_000_000  # more than the most riders have
 
 
@@ -149,7 +148,7 @@ def gateway(
         )
         async with app.listening(host, port, tls) as bound:
             if riders:
-                tune_interpreter(COLLECT_EVERY_S)
+                tune_interpreter()
                 gc.set_threshold(COLLECT_AFTER_OBJECTS)
             url = f"http{'s' if tls else ''}://{host}:{bound}/v1"
             print(f"Serving {source.model} at {url}, {count} at a time", flush=True)

@@ -34,19 +34,18 @@ def prepare() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))
 
 
-def tune_interpreter(collect_every_s: float | None = None) -> None:
+def tune_interpreter() -> None:
     """Call inside the loop, once the process has loaded all that it keeps."""
     sys.setswitchinterval(0.0005)  # other threads are on the path of every ack, or of a gateway's every request
     gc.freeze()
     gc.set_threshold(20_000, 50, 100)
-    every_s = collect_every_s or COLLECT_EVERY_S
-    asyncio.get_running_loop().call_later(every_s, _collect, every_s)
+    asyncio.get_running_loop().call_later(COLLECT_EVERY_S, _collect)
 
 
-def _collect(every_s: float) -> None:
+def _collect() -> None:
     """An epoch's service or a failed call is left as a cycle, with its text, which those thresholds keep for days."""
     gc.collect()
-    asyncio.get_running_loop().call_later(every_s, _collect, every_s)
+    asyncio.get_running_loop().call_later(COLLECT_EVERY_S, _collect)
 
 
 def _quotes_no_request(record: logging.LogRecord) -> bool:
