@@ -704,3 +704,15 @@ These are behind the first two groups of [the known issues](../docs/known-issues
 | [Later replies are taken](bugs/erasure-takes-later-replies.md#what-is-left) | It holds if the whole fleet loses power, and for events that are too close. **It does not if only the cell's servers do.** They alone are told the stopwatches, but one reading dates all later sessions. Any other server that stayed up could have kept one, and it differs between the two histories. |
 | [A second retention](bugs/age-starts-again.md) | It holds for the upgrade, and until the sleepers reach the store. **It does not afterwards.** The edit that removes a cell could start a lease, which gives just the "at least" that is needed, with no date. And births can now tell the replies from before a removal from those after it, so a late note could be applied as a late erasure is. |
 | [A full disk](bugs/full-disk-keeps-expired-text.md#why-no-fix-is-possible) | **It overlooks two choices,** in saying that the file can only be deleted or kept. Each session has its own frames, and overwriting those in place needs no room, except on a file system that copies on write. Or a server could set room aside beforehand, and free it for one compaction. A folder from before 0.5.0 that is already full has no such room. |
+
+## Tests that planted an erasure older than the store's last reading
+
+A server now [takes that for a freeze](bugs/frozen-machine-spares-erased-text.md). These changes have had no second reader.
+
+| Test | Change |
+| --- | --- |
+| A later reply in the middle of a move | The store's outage is now as long as the erasure is old. The assertions are the same. |
+| A primary that hears of an erasure just after a cut | The erasure is made in an outage, so the successor hears of it as it takes over, and not 5 s afterwards. It must also show tokens. |
+| The judge's four scripts of a reply whose age its primary was sure to know | They wait out the erasure's age in the outage, where they had set its lease back. The judge and the assertions are the same. |
+| The command tells servers how old an erasure is | The servers are locked out of the store, and the age is the true one of about 12 s, not a planted hour. The assertions are the same. |
+| A successor that hears of the erasure only later | **It is now expected to fail.** That history is the fix's cost. |

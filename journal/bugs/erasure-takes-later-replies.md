@@ -105,19 +105,20 @@ A server that is starting reads one batch for each read, or none if the read bro
 
 ## What is left
 
-A reply is spared if a server that has it can learn both ages in time, and they are further apart than its clocks can err. It is taken in three cases, and in each the server cannot tell its history from one in which the reply came first.
+A reply is spared if a server that has it can learn both ages in time, and they are further apart than its clocks can err. It is taken in four cases, and in each the server cannot tell its history from one in which the reply came first.
 
 | Case | One history | The other, which leaves the same bytes and messages |
 | --- | --- | --- |
 | **No machine that knew the reply's stopwatch has stayed on and in reach,** as after a power cut | The erasure is 60 s old. The reply began 10 s before the cut, which lasted 20 s. | The erasure is 60 s old. The reply began 10 s before the cut, which lasted 100 s. |
 | **Nobody in reach has timed the erasure since the reply.** It came from SQLite, or etcd has restarted or changed its leader, or the calls go on failing. | The erasure was made a minute ago, and etcd started 5 s ago. The reply is 30 s old. | The erasure was made 10 s ago, and the rest is the same. |
 | **They are too close:** the reply came within about a second, and a tenth of the erasure's age | The reply came just after it, and the clocks agree | The reply came just before it, and the station's clock is slow |
+| **The server read the store after the erasure was made, and did not find it,** as when it was made at a cut-off site. Only the store's own count of its age is then used. | The erasure is 60 s old, and had yet to reach the store 5 s ago. The reply is 30 s old. | The machine was [frozen](frozen-machine-spares-erased-text.md) for 100 s since that reading, so the reply is 130 s old. |
 
 The second history of each row must lose the reply, so the first does too. Waiting for a server that is out of reach has no end, and erased text must go within about a minute.
 Only dates tell those histories apart, and a wrong one would keep erased text. Refusing new replies while the store is out of reach would also do, and breaks the promise to ride that out.
 
 A reply that quotes an earlier one, or repeats text from a gateway's memory, counts as old as that text. On a system other than Linux, a restart of a process counts as a loss of power.
 
-A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. If it hears of an erasure before its date is put right, it can [spare an earlier reply](frozen-machine-spares-erased-text.md).
+A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. It usually finds that out, but it can still [spare an earlier reply](frozen-machine-spares-erased-text.md).
 
-`tests/replication/test_births.py` tests the stopwatches. In `tests/sim/test_later_replies.py`, the test of a power cut is expected to fail.
+`tests/replication/test_births.py` tests the stopwatches. In `tests/sim/test_later_replies.py`, the tests of a power cut and of a successor that hears only later are expected to fail.

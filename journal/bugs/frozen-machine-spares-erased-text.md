@@ -1,6 +1,6 @@
 # Machines that were frozen with their clocks keep and serve erased text
 
-State: open
+State: partly fixed
 
 Found by: a tester of [the rule that spares later replies](../stopwatches.md), at 9c2d1658. Its author had foreseen it. 0.6.0 has it too.
 
@@ -27,13 +27,29 @@ After a long freeze that spares every saved reply of that rider, and not only he
 
 A new `erase`, without `--id`, is another erasure, which the copies do not name.
 
-## What a fix could be
+## The fix
 
-A server knows when it last had all of the store's erasures. One that is new to it cannot have been recorded before then. If the store says that it is older, the server's clocks have stood still, and it should spare nothing.
-That would catch the case above. It would miss a freeze during a longer cut from the store, or a process that restarts after the thaw. It was not built.
+A server knows when it last had all of the store's erasures. One that is new to it reached the store after that. If its age would put it earlier, by more than the clocks' rates explain, that age is not used (`ErasureStore.usable`).
+Each process checks every age for itself, whether it comes from the store, a peer, another worker or the command. It passes on no age that it has refused, and no message has changed.
+The check uses only the steady clock. A date that has been put right on this machine says nothing of the sessions that a frozen peer has dated.
 
-Only sparing nothing is safe with any clock. Otherwise the promises must assume that one of a machine's two clocks runs throughout, and they do not yet say so.
+On three real servers, with the tester's script, all four replies were erased in each of five freezes, three of them on hubs, and when only the primary was frozen.
+
+| Option | Verdict |
+| --- | --- |
+| Cut the age down to the time since that reading | It would lose fewer later replies. But after any freeze it would spare a reply that began since that reading. Not built. |
+| Check only the store's ages, which cannot be older than the erasure's arrival there | It would lose no later reply. But a peer that ran on, or the command, often tells a thawed server first. Not built. |
+| **Refuse any age that is too great** | Built. |
+
+**It has a cost.** An erasure that was slow to reach the store looks just like a freeze, so it now [takes later replies](erasure-takes-later-replies.md#what-is-left) in a cell that read the store meanwhile. A test that passed is now expected to fail.
+
+## What is left
+
+- **A reply that began after the server last read the store** is still spared, if the erasure's age is less than the time that the server has counted since that reading. A server that holds a cell reads it every few seconds, so the erasure must then come in the freeze's last few seconds. In an outage of the store, that window is as long as the outage.
+- **A process that starts after the thaw** has no such reading, and may still trust the machine's stopwatch, or a frozen peer's. It can spare any earlier reply, unless it reads the erasure from its disk.
+
+Only sparing nothing is safe with any clock. So [the promises](../../docs/promises.md#what-is-assumed) assume a new `erase` after a freeze.
 
 ## The test
 
-`tests/sim/test_frozen_clocks.py` is expected to fail when both clocks stand still, and passes when the date runs.
+`tests/sim/test_frozen_clocks.py` has the news come from the store, from a peer and from the command. Its freeze in an outage is expected to fail. No test has the restart.

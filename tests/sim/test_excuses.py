@@ -285,13 +285,13 @@ def after_an_unheard_erasure(before_s):
     heal = sim.faults.inject("etcd_down")
     sim.erasures.begin("probe", ERASURE)
     put(sim.store, ERASURE)
-    sim.store.leases[ERASURE] = sim.world.now - before_s
+    sim.store.leases[ERASURE] = sim.world.now
+    sim.run_for(before_s)
     return sim, heal
 
 
 def close_behind_it(sim):
     """The reply will be 8 s old when the erasure is 13 s old."""
-    sim.store.leases[ERASURE] = sim.world.now - 5
     (probe := Probe(sim)).ask(SHORT)
     probe.finish()
     sim.run_for(5)
@@ -324,7 +324,7 @@ def finished_before_its_primary_died(sim):
     [close_behind_it, after_a_standby_has_restarted, moved_away_and_back, finished_before_its_primary_died],
 )
 def test_nor_one_whose_age_that_primary_was_sure_to_have_been_told(script, sparing, monkeypatch):
-    sim, heal = after_an_unheard_erasure(before_s=100)
+    sim, heal = after_an_unheard_erasure(before_s=5 if script is close_behind_it else 100)
     if not sparing:
         monkeypatch.setattr(KnownBirths, "spare", lambda *_: False)
     script(sim)

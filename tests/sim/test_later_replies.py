@@ -256,7 +256,9 @@ def test_a_later_reply_is_spared_whole_although_its_successor_had_missed_a_write
     assert stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
 def test_a_successor_that_hears_of_the_erasure_only_later_spares_the_reply_too():
+    """It has read the store since the erasure, which was not there. So it cannot tell this from a freeze."""
     sim = running(QUIET, servers=4, for_s=4)
     heal, erased_at = sim.store.cut_off(None), sim.world.now
     sim.run_for(10)
@@ -269,7 +271,7 @@ def test_a_successor_that_hears_of_the_erasure_only_later_spares_the_reply_too()
     sim.run_for(1)
     sim.call(sim.primary(), lambda: sim.primary().node.records.take(ERASURE, {ERASURE: sim.world.now - erased_at}))
     sim.run_for(2)
-    assert stored(sim, LONG)[: len(first.tokens())] == first.tokens()
+    assert (stored(sim, LONG) or [])[: len(first.tokens())] == first.tokens()
 
 
 def test_a_later_reply_that_moved_away_and_back_stays():
@@ -290,23 +292,24 @@ def test_a_later_reply_that_moved_away_and_back_stays():
 @pytest.mark.parametrize("cut_for_s", [0.1, 0.5])
 def test_a_primary_that_hears_of_an_erasure_just_after_a_cut_leaves_no_short_copy(cut_for_s):
     sim = running(QUIET, servers=4, for_s=4)
-    old, erased_at = sim.primary(), sim.world.now - 20
+    old, erased_at, heal = sim.primary(), sim.world.now, sim.store.cut_off(None)
+    put(sim.store, ERASURE)
+    sim.store.leases[ERASURE] = erased_at
+    sim.run_for(20)
     sim.watch.erased.add((first := Probe(sim)).ask(LONG))
     sim.run_for(1)
     repairs = sim.faults.inject("partition", old), sim.faults.cut_from_records(old)
     sim.run_for(cut_for_s)
     old.node.records.take(ERASURE, {ERASURE: sim.world.now - erased_at})
     first.link.close()
-    sim.run_for(3)
+    heal()
+    sim.run_until(lambda: sim.record(0).epoch > 1 and sim.primary() is not old and sim.serving(), 5, "a successor")
     (probe := Probe(sim)).resume(LONG, 0)
-    sim.run_for(5)
-    put(sim.store, ERASURE)
-    sim.store.leases[ERASURE] = erased_at
-    sim.run_for(8)
+    sim.run_for(13)
     for repair in repairs:
         repair()
     sim.run_for(15)
-    assert stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
+    assert probe.tokens() and stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
 
 
 def erase_others_too(sim, count):
@@ -469,6 +472,7 @@ def test_a_later_reply_is_spared_although_its_primary_and_a_standby_are_lost():
 def test_a_later_reply_is_spared_in_the_middle_of_a_move(hears_first, after_s):
     sim = running(QUIET, QUIET | {"cell": 1}, servers=4, for_s=4)
     sim.store.cut_off(None)
+    sim.run_for(19)
     sim.watch.erased.add((first := Probe(sim)).ask(LONG))
     sim.run_for(1)
     probe, hearer = Probe(sim, cell=1), sim.primary(hears_first)

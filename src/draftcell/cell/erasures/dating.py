@@ -74,7 +74,7 @@ class Dating:
             self._store.read_ages(fresh, self._learn)
 
     def _learn(self, ages_s: dict[bytes, float]) -> None:
-        now = self._peers.clock.time()
+        now, ages_s = self._peers.clock.time(), self._store.usable(ages_s)
         self._erasures.note_ages(ages_s, now)
         found = [erasure for erasure in ages_s if self._sought.pop(erasure, None) is not None]
         if found:  # others may be waiting for them

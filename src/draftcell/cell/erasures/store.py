@@ -12,7 +12,7 @@ from draftcell.protocol.erasures import SUM_BYTES
 from draftcell.replication.copies import StoredCopies
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, AUDIT_S, LATE_S
 from draftcell.sessions.converted import erasures_in_record, with_erasures_of
-from draftcell.sessions.erasures import NO_SUMS, Erasures, from_part, unpack, writes
+from draftcell.sessions.erasures import CLOCK_RATE, NO_SUMS, Erasures, from_part, unpack, writes
 
 PARTS_A_READ = 8  # 3,000 keys of a set of 100,000
 FEW_ERASURES = 8  # of one read, whose ages are read even if only other servers may need them
@@ -23,6 +23,7 @@ REREAD_EVERY_S, PARTS_A_REREAD = 60.0, 4  # so one server alone goes through eve
 
 class HeldReading(NamedTuple):
     sums: bytes
+    asked_at: float
     until: float
     done: Callable[[], object]
     failed: Callable[[str], object]
@@ -48,6 +49,7 @@ class ErasureStore(Records):
         self._listed: set[bytes] = set()  # sums whose parts have been read, in case a key was deleted by hand
         self._busy = False
         self._back_at: float | None = None  # when the store first answered, since a start or a read that failed
+        self._had_all_at = -inf  # this process has every erasure that the store had then
         self._failed_tries = 0
         self._retry_at = self._put_back_at = clock.time()
         self._look_at = clock.time() + LATE_S
@@ -60,14 +62,15 @@ class ErasureStore(Records):
             self._last_sums, self.failing = self._sums, False
             if self._back_at is None:
                 self._back_at = now
-            self._held.append(HeldReading(self._sums, now + ABSENT_S, partial(done, reading.of_record()), failed))
+            pass_on = partial(done, reading.of_record())
+            self._held.append(HeldReading(self._sums, asked_at, now + ABSENT_S, pass_on, failed))
             self.tick(now)
 
         def unanswered(reason: str) -> None:
             self.failing, self._back_at = True, None
             failed(reason)
 
-        self.read_at = self._clock.time()
+        self.read_at = asked_at = self._clock.time()
         self._look_at = self.read_at + LOOK_EVERY_S
         self._store.read(cell, answered, unanswered)
 
@@ -84,7 +87,11 @@ class ErasureStore(Records):
     def tick(self, now: float) -> None:
         while self._held and (not (unread := self._unread(self._held[0].sums)) or now > self._held[0].until):
             held = self._held.pop(0)
-            held.failed("this server is still reading the fleet's erasures") if unread else held.done()
+            if unread:
+                held.failed("this server is still reading the fleet's erasures")
+            else:
+                self._had_all_at = max(self._had_all_at, held.asked_at)
+                held.done()
         if now >= self._look_at:
             self.read(0, lambda reading: None, lambda reason: None)
         if not self._busy and now >= self._retry_at and (parts := self._next_parts(now) or self._in_turn(now)):
@@ -93,11 +100,26 @@ class ErasureStore(Records):
 
     def take(self, packed: bytes, ages_s: dict[bytes, float]) -> None:
         """Those erasures are at least so old. The store is given any that it lacks."""
-        self._erasures.note_ages(ages_s, self._clock.time())
+        self._erasures.note_ages(self.usable(ages_s), self._clock.time())
         self._erasures.add(packed)
 
     def read_ages(self, erasures: list[bytes], done: Callable[[dict[bytes, float]], object]) -> None:
-        self._store.read_ages(erasures, done)
+        """One that is not `usable` is given as 0, since asking again would not help."""
+        self._store.read_ages(erasures, lambda ages_s: done(dict.fromkeys(ages_s, 0.0) | self.usable(ages_s)))
+
+    def usable(self, ages_s: dict[bytes, float]) -> dict[bytes, float]:
+        """Those ages, without any which suggests that this machine's clocks have stood still, as in a frozen VM.
+
+        An erasure that is new here reached the store after this process last had all of the store's. If it seems older
+        than that, the sessions here may be older than they seem, and it must spare none. An erasure that was slow to
+        reach the store looks the same, but then the store's own count of its age is still usable.
+        """
+        since_s = self._clock.time() - self._had_all_at
+        too_old = b"".join(erasure for erasure, age_s in ages_s.items() if CLOCK_RATE * age_s > since_s)
+        if not too_old:
+            return ages_s
+        unusable = set(self._copies.at_stake(self._erasures.new(too_old)))
+        return {erasure: age_s for erasure, age_s in ages_s.items() if erasure not in unusable}
 
     def agrees(self, part: int) -> bool:
         """At the last reading, the store had all of that part that this server has now."""
@@ -134,7 +156,7 @@ class ErasureStore(Records):
         if at_stake and self._back_at is not None and self._clock.time() < self._back_at + ANSWER_S:
             self._busy, self._retry_at = False, self._back_at + ANSWER_S
         elif wanted := self._erasures.undated(new if len(new) <= FEW_ERASURES else at_stake):
-            self._store.read_ages(wanted, partial(self._dated, parts, stored, at_stake))
+            self.read_ages(wanted, partial(self._dated, parts, stored, at_stake))
         else:
             self._compare(parts, stored)
 
