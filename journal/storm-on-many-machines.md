@@ -177,3 +177,9 @@ The counts and the profile are measured. That each step causes the next is read 
 - **Handovers were a wrong guess** for the third run's failure to recover. The sixth did the same with only 16 moves, most of them in its last 20 s. Two of those took over from a live primary that seemed lost. The third also had nearly 3,000 changes of standby. Nor does the bug of the kept seats explain it: only 18% of its refused riders had asked in the 10 s after their cell moved.
 
 etcd's three members take 1.4 cores with or without riders, and nobody has looked into why.
+
+## The third question
+
+Does the goal hold on the present code, judged on the history as it is recorded?
+
+The fifth run is the only one that met it. Its history had to be corrected afterwards for the machines' clocks, and its code predates a fix to run-ahead that stopped a wrong token. One machine cannot answer, since the day keeps about 115 cores busy. The plan is one run of 744ae2f2 with the fresh seed 17545, on the fifth run's 254 cores, reported whatever it shows.
