@@ -10,7 +10,7 @@ The goal for `storm.py 30` is 99% of riders on time, 98% of replies whole, every
 
 ## The answer
 
-**One of six runs met the goal, with 99.99% on time on 254 cores**, once its history was corrected for the machines' clocks. The verifiers' servers and etcd bear the load, once a station follows ten verifiers and not thirty. But the margin is thin, and a fleet whose stations run out of CPU does not soon recover. No run that was judged lost a token or showed a wrong one.
+**Two of seven runs met the goal, both on 254 cores.** The last had 99.4% on time, on its history as recorded. The fifth had 99.99%, once its history was corrected afterwards for the machines' clocks. The verifiers' servers and etcd bear the load, once a station follows ten verifiers and not thirty. But the margin is thin, and a fleet whose stations run out of CPU does not soon recover. No run that was judged lost a token or showed a wrong one.
 
 | Run | Cores | On time | Whole | Longest wait | What went wrong |
 | --- | --- | --- | --- | --- | --- |
@@ -19,6 +19,7 @@ The goal for `storm.py 30` is 99% of riders on time, 98% of replies whole, every
 | [Fourth](#the-fourth-run-a-hub-shut-its-door) | 268 | **98.5%** | 99.99% | 1.63 s | The hub shared a machine with its phones, and a bug shut out newcomers |
 | [Fifth](#the-fifth-run-met-the-goal) | 254 | 99.99% | 99.99% | 1.20 s | The machines' clocks differed, which misled both checkers |
 | [Sixth](#the-sixth-run-tipped-over) | 228 | **85.8%** | 98.5% | **3.95 s** | One room's host withheld half its CPU while another room was lost |
+| [Seventh](#the-seventh-run-met-the-goal-as-recorded) | 254 | 99.4% | 99.97% | 1.25 s | Prompts queued for prefill late in the room's loss |
 
 The first three runs had seed 6301. All used `benchmarks/machines.py`, on AMD EPYC virtual machines, with three etcd members and no TLS. The network had a round trip of 4 ms between machines, and none within one. Traffic went through tunnels that use the machines' own cores, so it was dearer than on a real network. One loop of Python took from 30 to 96 ms on different machines.
 
@@ -180,6 +181,33 @@ etcd's three members take 1.4 cores with or without riders, and nobody has looke
 
 ## The third question
 
-Does the goal hold on the present code, judged on the history as it is recorded?
+Does the goal hold on later code, judged on the history as it is recorded?
 
-The fifth run is the only one that met it. Its history had to be corrected afterwards for the machines' clocks, and its code predates a fix to run-ahead that stopped a wrong token. One machine cannot answer, since the day keeps about 115 cores busy. The plan is one run of 744ae2f2 with the fresh seed 17545, on the fifth run's 254 cores, reported whatever it shows.
+The fifth run was the only one that had met it. Its history had to be corrected afterwards for the machines' clocks, and its code predates a fix to run-ahead that stopped a wrong token. One machine cannot answer, since the day keeps about 115 cores busy. The plan, written beforehand, was one run of 744ae2f2 with the fresh seed 17545, on the fifth run's 254 cores, reported whatever it shows.
+
+## The seventh run met the goal as recorded
+
+It ran once, with the fifth run's sizes of machine, Python and round trip, but with no profiler. It took 25 core-hours. `machines.py` found the clocks to be from 140 ms behind machine 0's to 6 ms ahead, and corrected for that itself. Both checkers then read the history that it wrote, unchanged.
+
+| | Goal | Result |
+| --- | --- | --- |
+| On time, of 148,967 riders | 99% | 99.4%; 100.0% before the loss, and **96.0% in the last 20 s** |
+| Whole | 98% | 99.97% |
+| Promises, by the checker and by the independent audit | All | All kept. The longest wait was 1.25 s. |
+| The busiest verifier's main process, in its worst 5 s | 60% of a core | 48% |
+| etcd's busiest member | | 56% |
+| Tokens a second; prefills of each prompt | | 141,954; 1.02 |
+| Refusals; new primaries | | 440; 0 |
+| Phones ran late, at p99 | | 50 ms |
+| Busy cores: calm; crowd; calm again; room lost; room back | | 98; 113; 97; 120; 112 |
+
+**It was worse than the fifth run, with about 930 late riders against eight.** All but 11 of them asked from 130 to 145 s, in the last 10 s of the room's loss or just after it. Nine in ten were never refused, but had their first token late. All but two of the refusals were for lack of prefill or of room for a loss.
+
+| First token outside the hub, for asks from | 115 s | 125 s | 130 s | 135 s | 140 s | 145 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median | 0.5 s | 0.7 s | 0.9 s | 1.1 s | 1.1 s | 0.5 s |
+| p99 | 1.1 s | 1.6 s | 2.3 s | 2.6 s | 2.6 s | 1.1 s |
+
+The queue grew until the room came back, so **a loss longer than the scenario's 40 s would probably have missed the goal**. The stations did not tip over as in the sixth run. Standbys changed four times, and every machine was at least a tenth idle in its worst 5 s.
+
+One room's host withheld about 1 of its 6 cores. From 120 to 130 s that room's verifiers were busy for 85% of the time, and the 24 that remained for 92% on average, against 94% in the fifth run. That fits the sixth run's lesson, that 24 verifiers have almost nothing to spare. But the seed and the code differ too, and one run of each cannot tell these causes apart. No cell moved, so this run too says nothing of the fix to kept seats.
