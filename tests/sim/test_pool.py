@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 from sim import test_prefill as cached
-from simulated import Probe, events, running
+from simulated import Probe, events, fleet, running
 from warm import shared
 
 from draftcell.cell.peers import Peers
@@ -145,3 +145,10 @@ def test_short_texts_go_back_to_helpers_that_were_out_of_reach_for_a_moment():
         helpers.lost(name)
     sim.run_for(4)
     assert cached.longest_wait_s(sim, since_s) < 2
+
+
+def test_a_crowded_cell_starts_riders_on_quick_helpers_that_have_free_slots():
+    verifier = {"max_batch": 16, "fixed_ms": 25, "prefill_token_ms": 0.05, "cache_tokens": 200_000}
+    sim = fleet(verifier, {"count": 30, "join_s": [1, 5], "reply_tokens": 400}, servers=4, lend=True)
+    sim.run_for(6)
+    assert sim.primary().node.cells[0].service.scheduler.placement.away >= 9

@@ -328,3 +328,22 @@ def test_a_worker_may_help_while_its_slice_waits_for_a_batch_that_is_on_time(han
     station.run(0.01)
     assert not answered.called
     assert runner.may_help(quiet.process.time(), 0.0) != hangs
+
+
+def test_the_verifier_stops_waiting_for_workers_that_never_answer_in_time():
+    world, batches = World(1), []
+    verifier = HashVerifier(ModelSettings(max_batch=8, fixed_ms=10), world)
+    owner = VerifierOwner(verifier, world, 3, lambda jobs, verified: batches.append(verified))
+    world.run_to(world.now + 1)
+
+    def send(number):
+        request = Request("Hi", number, 9)
+        rows = [JobRow(b"%d %d" % (number, row), request, b"", [], None, 0, 0, True) for row in range(3)]
+        owner.submit(number, Slice([], rows))
+
+    for number in range(3):
+        owner.join(number, lambda _, number=number: world.after(0.004, lambda: send(number)), lambda at: None)
+        world.after(0.004 * number, lambda number=number: send(number))
+    world.run_to(world.now + 3)
+    last = batches[-50:]
+    assert sum(each.end - each.start for each in last) > 0.99 * (last[-1].end - last[0].start)

@@ -27,6 +27,7 @@ COPY_GAIN = 2.5  # times its prefill, that a copy must save, since it is also ke
 LONGEST_RUN_S = 1.0  # for which a helper may go on with a loan, with no word from its primary
 LEG_S = 0.2  # of a run, between two of its answers
 SHORTEST_LEG_S = LEG_S / 4  # a run's first leg is cut or stretched, to end when its cell's other legs do
+ROOMY_PART = 0.75  # of a helper's slots. With more sessions it would soon stop running them on.
 DUE_EVERY_S = 0.35  # a guest's turn, which is the soonest due of any
 LEAST_HOSTING_S = 0.45  # with less, early turns and copies take much of a helper's time
 SHUT_HOSTING_S = LEAST_HOSTING_S / 2  # which is worth it only to a cell that would otherwise admit nobody
@@ -98,9 +99,14 @@ def runs_on(helper: Speed) -> bool:
     return 4 * helper.batch_s <= LEG_S
 
 
-def loan_s(helper: Speed, round_trip_s: float, guests: float, round_s: float = 0.0) -> float:
+def loan_s(helper: Speed, round_trip_s: float, guests: float, sessions: float, round_s: float = 0.0) -> float:
     """What a loan adds to a turn: its travel, and a batch. A helper's first guests must gain more than that, since
-    few of their turns share a message. The longer its round, the fewer do."""
+    few of their turns share a message. The longer its round, the fewer do.
+
+    A quick helper that has room for its `sessions` runs them on, and their tokens do not travel one by one.
+    """
+    if runs_on(helper) and sessions < ROOMY_PART * slots(helper):
+        return helper.batch_s
     first_s = max(helper.batch_s, round_s - 4 * helper.batch_s)
     return round_trip_s + helper.batch_s + first_s * max(1 - 2 * guests / slots(helper), 0)
 

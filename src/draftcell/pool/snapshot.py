@@ -101,7 +101,8 @@ class Snapshot:
         self.zones: Ints = np.array([zones.index(zone) for zone in zones])  # each is numbered by its first row
         self.hosted: Ints = np.bincount(self.host[self.host >= 0], minlength=len(stocks))
         self.sessions: Floats = others + self.hosted
-        self._loans_s: Floats = np.array(list(map(loan_s, self.speeds, self.trips_s, self.hosted))) * (self.rows > HOME)
+        loans_s = map(loan_s, self.speeds, self.trips_s, self.hosted, self.sessions)
+        self._loans_s: Floats = np.array(list(loans_s)) * (self.rows > HOME)
         self.running: Floats = self.sessions - starting  # since the rest are not yet admitted
         self.rates: Floats = np.array(list(map(prefill_rate, self.speeds, self.running.tolist())))
 

@@ -18,7 +18,7 @@ from draftcell.engine.lending.strained import Alternative, Use, use_of
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import NO_LIMIT
-from draftcell.pool.forecast import ROUND_S, loan_s, runs_on, slots, turn_s
+from draftcell.pool.forecast import ROUND_S, loan_s, runs_on, turn_s
 from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.lending import Excerpt, Rank, Speed, Stock, Strain, Warm
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
@@ -129,11 +129,8 @@ class Helper:
 
     @property
     def turn_s(self) -> float:
-        """A run's tokens do not travel one by one. So a helper that is half empty need only gain a batch."""
         speed, sessions = self.stock.speed, self.stock.sessions + self.sessions
-        if self.may_run and 2 * sessions < slots(speed):
-            return turn_s(speed, sessions) + speed.batch_s
-        return turn_s(speed, sessions) + loan_s(speed, self.round_trip_s, self.sessions, self.round_s)
+        return turn_s(speed, sessions) + loan_s(speed, self.round_trip_s, self.sessions, sessions, self.round_s)
 
     @property
     def may_run(self) -> bool:
