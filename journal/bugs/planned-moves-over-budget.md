@@ -180,7 +180,7 @@ The gap now has 100 visits for each rider, which also allows for the phone's own
 ## A slow verifier's cell went to the cold standby
 
 A shifted test showed this: in one seed of ten, a cell that left a slow verifier resumed 0.3 s late. It went to the first standby that was clearly quicker, and that was the idle one. The warm one seemed slow, since each of its batches was prefilling the cell's copies.
-Once a cell is leaving, a warm standby now need only be clearly quicker than the primary's worst batches. `tests/sim/test_late_leaving.py` runs ten seeds, of which one failed without that.
+Once a cell is leaving, a warm standby now need only be clearly quicker than the primary's worst batches, if its bare ones beat the primary's best. That has a price if the warm standby slows down at the same moment, which is one fault more than is planned for. In a tester's fleet, 2 of 8 such seeds were up to 0.7 s late, against none before, and 5 of 9 without the test of bare batches. `tests/sim/test_late_leaving.py` runs ten seeds, of which one failed without that.
 
 ## A home whose verifier is lastingly slow
 
@@ -191,5 +191,5 @@ At 44cbeef1 the first passed, and the second waited 2.14 s. Both passed after c3
 At 4877a3ea the second waited 2.4 s again, and it was traced. The home's verifier had gone from 30 to 600 ms a batch, with one slot, and one worker's cell nearly filled it.
 The other worker's share is a third, but a slice cannot have less than one slot, and `VerifierOwner.terms` prices that slice as one batch. So that worker reports room for two sessions, and its cell returns. Four riders then take 2.4 s a round.
 
-A cell now stays away while its home's latest batches would make a round longer than 1.3 s, and its own are clearly quicker (`evidence.too_slow_to_return_to`). The home is measured again meanwhile. That keeps the first of those cells away, and the seed passes.
-But it counts the sessions of one worker, so several small cells can still overfill such a verifier together. The home would have to be asked about the round of all its workers, which was not built. A test of those terms is expected to fail.
+I tried keeping a cell away while its home's latest batches would make a round longer than 1.3 s (6fa06671). That passed the seed only by counting every linked phone. A tester showed that idle phones then kept a cell from a weaker home for good, and kept one that had lost its shaper from leaving.
+Counting sessions instead did not pass the seed, so the rule was taken out. The home would have to be asked about the round of all its workers, which was not built. A test of those terms is expected to fail.

@@ -34,3 +34,23 @@ def test_an_empty_cell_goes_home_although_a_move_there_would_be_too_slow_for_any
     sim.run_to(39)
     assert sim.primary() is home
     assert flowing(sim, 6)
+
+
+MOSTLY_IDLE = {"count": 40, "think_s": [4, 8], "reply_tokens": [3, 8], "join_s": [0, 6]}
+
+
+def test_idle_phones_keep_no_cell_from_a_sound_home_whose_verifier_is_weaker():
+    weaker = [{"server": 0, "verifier": {"fixed_ms": 160}}]
+    sim = running(MOSTLY_IDLE, max_batch=4, fixed_ms=40, stations=weaker, for_s=15)
+    home = sim.primary()
+    sim.faults.inject("kill")()
+    sim.run_until(lambda: sim.primary() not in (home, None), 6, "the failover")
+    sim.run_until(lambda: sim.primary() is home, 30, "the return")
+
+
+def test_a_primary_that_has_lost_its_shaper_hands_over_to_a_weaker_verifier():
+    weaker = [{"server": number, "verifier": {"fixed_ms": 160}} for number in (1, 2)]
+    sim = running(MOSTLY_IDLE, max_batch=4, fixed_ms=40, stations=weaker, for_s=15)
+    home = sim.primary()
+    sim.faults.cut([("s0", "shaper0")])
+    sim.run_until(lambda: sim.primary() not in (home, None), 20, "the handover")

@@ -38,15 +38,20 @@ def _warm(roomy: Successor, fit: list[Successor], listed: list[Successor], pligh
 
     A primary whose writes go unconfirmed may itself be deaf. So a warm standby that it does not hear is asked once.
 
-    A warm one's batches are long with the copies that they prefill. The cell is leaving anyway, so they are compared
-    with this verifier's worst, and not with its best.
+    A warm one's batches are long with the copies that they prefill. The cell is leaving anyway, so if its bare batches
+    are clearly quicker, its others are compared with this verifier's worst, and not with its best.
     """
-    plight = plight._replace(batches=replace(plight.batches, least_s=plight.batches.most_s))
+    at_worst = plight._replace(batches=replace(plight.batches, least_s=plight.batches.most_s))
+
+    def would_do(theirs: Condition) -> bool:
+        quick = evidence.CLEARLY * theirs.batches.least_s < plight.batches.least_s
+        return rule.lagging(at_worst if quick else plight, theirs)
+
     rivals = fit[: fit.index(roomy)]
     if plight.reason == rule.UNCONFIRMED:
         rivals += [each for each in listed if each not in fit and each.passed_over_at == -inf]
     warm = (each for each in rivals if each.condition.willing and not each.condition.cold)
-    return next((each for each in warm if roomy.condition.cold and rule.lagging(plight, each.condition)), roomy)
+    return next((each for each in warm if roomy.condition.cold and would_do(each.condition)), roomy)
 
 
 class Handover:
@@ -192,12 +197,8 @@ class Handover:
             trip = f"with a round trip of {successor.round_trip_s * 1000:.0f} ms to {name}"
             self.held = f"phones would wait {wait_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
         no_room = not own.draining and crowded and (own.room > 0 or theirs.seats + sessions > own.seats)
-        together = theirs.seats + own.phones
-        slow = not own.draining and evidence.too_slow_to_return_to(own.batches, theirs.batches, together)
-        no_room |= slow
         # Whatever holds the move, since a slow verifier is then measured again.
-        measure = slow or (self._thinning and MARGIN * successor.batch_s > load.batch_s)
-        self._poll(successor, planned=True, measure=measure)
+        self._poll(successor, planned=True, measure=self._thinning and MARGIN * successor.batch_s > load.batch_s)
         patient, guard = now < self._wanted_since + READY_WITHIN_S, self._guard
         cold = (own.draining or self.closing or not self.held) and not no_room and not guard.ready_for(name, now)
         if cold and (patient or own.draining or not (plight.pooled and 0 < guard.move_s <= guard.most_s)):
