@@ -54,4 +54,18 @@ A run is now owed to one turn from its submission until its answer, and a turn's
 
 **A run that had left.** Where slots were scarce, a run waited for one for seconds, while its session moved to another verifier. It then had a turn on text that was long saved. No token was wrong, but the bench's checker rightly called it a breach. A run now has no extra turn later than 0.2 s after its last planned one.
 
-**It does little for a crowded hub.** In `twin-hubs`, the larger hub has about 700 sessions for 384 slots. Slots are dear there, so nearly every phone drafts, and only 7% of turns could run ahead. Its verifier stayed 85% busy.
+**It does little for a crowded hub.** In `twin-hubs`, the larger hub has about 700 sessions for 384 slots. Slots are dear there, so nearly every phone drafts, and only 7% of turns could run ahead. [Its verifier stayed idle for another reason.](#a-hubs-verifier)
+
+## A hub's verifier
+
+Its idle time had another cause. After each batch the owner waited up to 1.5 ms for the workers that it had just answered, to fill the next. Simulated workers answer at once, but real ones take about 5 ms, so it nearly always waited in vain. These are single real runs of `twin-hubs`.
+
+| Design | The larger hub's verifier is busy | Tokens/s | On time |
+| --- | --- | --- | --- |
+| Before | 85% to 86% | 20,580; 20,686 | 97.5%; 97.9% |
+| Every round has two batches, so that half of the workers plan while the rest run (d018b791) | 87% | 19,936 | 97.9% |
+| A worker queues a slice that is only nearly full (branch `trial-partial-queue`) | 86% to 87% | 20,482; 20,974 | 98.0%; 97.7% |
+| **Once three waits in four have been in vain, the owner queues what it has just before the batch ends** | 97% | 21,500 | 98.4% |
+
+Longer rounds made each worker's verifier look slower to the forecast, so it copied more: 2.3 prefills of each prompt, against 1.9. The second row, the second run of the third, and the last also have [a form of the rule for roomy helpers](runs-on-helpers.md#a-helper-with-free-slots), so the rows differ in more than one thing.
+The simulator gives 23,400. What is left is that batches are now smaller, at 212 of 384 slots, and that real runs copy more.

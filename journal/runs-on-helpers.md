@@ -30,3 +30,22 @@ A first token is returned at once, and is not held for its leg. A leg also ends 
 ## What it costs
 
 A phone whose session runs on drafts nothing, so runs are used only while the helper has free slots and batches of up to 50 ms. Prompts now travel to any of 32 verifiers, however far the file lists them.
+
+## A helper with free slots
+
+In `district-lost` every rider was on time, but only 97% had their whole reply when the run ended. The busy station's riders got 10 tokens a second at home, while its helpers gave their own 28.
+A session started on a helper only if that gained two batches and a round trip, which is what a loan costs when each token travels. A run's tokens do not. So a quick helper that has a quarter of its slots free now need gain only one batch.
+
+These are simulated. `uneven-line` is its calm part.
+
+| What such a helper must gain | `district-lost`: whole; prefills of a prompt | `uneven-line`, tokens/s |
+| --- | --- | --- |
+| A whole loan, as before | 97.8%; 1.32 | 10,222 |
+| A quarter of a batch, however full it is | 98.4%; 1.48 | 10,149 |
+| One batch, however full it is | 98.2%; 1.44 | 10,121 |
+| Half a batch, if it is half empty | 98.4%; 1.47 | 10,284, but a calm cell of five riders began to lend |
+| One batch, if it is half empty | 98.2%; 1.46 | Not run |
+| One batch, with a quarter free | 98.4%; 1.45 | 10,223 |
+| **The same, in the review too** | 98.7%; 1.38 | 10,200 |
+
+Until the last row I had changed only where a newcomer starts. The review still priced a loan the old way, so it prefilled those sessions at home and brought them back. A test that I wrote for the rule showed that, by finding no session away.
