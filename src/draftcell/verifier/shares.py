@@ -8,7 +8,6 @@ from draftcell.replication.timing import LATE_S
 from draftcell.verifier.messages import WorkerDemand
 
 ROUND_S = 0.035  # a longer round has fewer plans and saves, and staler drafts. See journal/hub.md.
-QUICK_BATCH_S = 0.025  # beside which a worker takes long to commit one slice and plan the next
 LEAST_PART = 1 / 4  # of an equal share, so that a few riders need not wait out a crowd's whole round
 MOST_EXCESS = 2  # see `rest_s`
 
@@ -79,12 +78,8 @@ def rest_s(demands: Sequence[WorkerDemand], worker: int, excess: float, batch_s:
 
 
 def round_batches(shares: Sequence[float], batch_s: float) -> int:
-    """The batches in which each worker has one slice. No slice is larger than a batch.
-
-    A quick verifier has at least two, so that it runs some workers' slices while the others plan theirs.
-    """
-    wanted = max(int(ROUND_S / batch_s), 2 if batch_s <= QUICK_BATCH_S else 1)
-    return max(min(wanted, int(1.1 / max(shares))), 1)
+    """The batches in which each worker has one slice. No slice is larger than a batch."""
+    return max(min(int(ROUND_S / batch_s), int(1.1 / max(shares))), 1)
 
 
 def cache_shares(demands: Sequence[WorkerDemand], tokens: int) -> list[int]:
