@@ -67,13 +67,13 @@ class BatchPlanner:
         return any(scheduler.running and scheduler.at_home for scheduler in schedulers)
 
     def plan(self, now: float, starts_at: float, schedulers: list[CellScheduler], queued: bool) -> Batch | None:
-        """A batch is `queued` behind a running one only if it nearly fills without that one's sessions."""
+        """A batch is `queued` behind a running one only if it fills without that one's sessions."""
         cost, prefill, lender, pace = self._cost, self._prefill, self._lender, self._prefill.pace
         cells = [scheduler for scheduler in schedulers if scheduler.serving(now)]
         if not (cells or lender.has_guests or any(prefill.queue.waiting.values())):
             return None
         wanted, recovering = sum(cell.wanted(now) for cell in cells), prefill.recovering()
-        if queued and (recovering or wanted + lender.due < cost.least_queued):
+        if queued and (recovering or wanted + lender.due < cost.max_batch):
             return None
         space = Space(now, cost.max_batch, self._verifier.max_batch_tokens)
         if lender.due or starts_at >= self._look_at or any(prefill.queue.waiting[rank] for rank in PRESSING):

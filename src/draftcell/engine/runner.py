@@ -127,7 +127,7 @@ class BatchRunner:
         """`reserved` is the cache that was set aside for what the batch yields."""
         now = self._clock.time()
         if len(jobs) == self._cost.max_batch and self.measured:
-            self._cost.delayed(now - max(self.due_at, self.rested_at, self.wanted_at), self.batches > 0)
+            self._cost.delayed(now - max(self.due_at, self.rested_at, self.wanted_at))
         if any(job.ran or job.ahead for job in jobs):  # so it follows the last without any idle spell
             self.ahead.waited(0.0 if self.batches else now - self._ended_at)
         self.last_s = self._cost.predict(len(jobs), *self._drafted_and_prefilled(jobs))

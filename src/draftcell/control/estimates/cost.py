@@ -54,7 +54,6 @@ class VerifierCost:
         self.hosted = 0  # sessions that it checks for other servers
         self.guests = 0.0  # of those, in a usual batch
         self._delay_s = 0.0  # for which the verifier usually waits for this process, before a full batch
-        self._unqueued_s = 0.0  # the same, if that batch was not planned until the last had ended
         self._fresh: list[tuple[int, int, int, int, float]] = []
         self._quick = 0  # the latest of those, in a row
         self._moments = np.zeros((5, 5))
@@ -94,16 +93,9 @@ class VerifierCost:
         checks_s = self.fixed_s + self.per_sequence_s * sequences + self.per_token_s * drafted
         return checks_s + self.prefill_token_s * prefilled / self.prefill_speedup
 
-    def delayed(self, seconds: float, queued: bool = False) -> None:
+    def delayed(self, seconds: float) -> None:
         """A full batch began this long after the last was due to end. A pause or an idle spell counts for little."""
         self._delay_s += DELAY_SMOOTHING * (min(max(seconds, 0.0), self.batch_s()) - self._delay_s)
-        if not queued:
-            self._unqueued_s += DELAY_SMOOTHING * (min(max(seconds, 0.0), self.fixed_s) - self._unqueued_s)
-
-    @property
-    def least_queued(self) -> int:
-        """The sequences for which queueing a batch gives more than waiting to fill it with the running one's."""
-        return round(self.max_batch * self.fixed_s / (self.fixed_s + self._unqueued_s))
 
     def batch_s(self, drafted: float = 0, sequences: int = 0) -> float:
         """From one batch's end to the next's, erring long. Unless told otherwise, it is full and has no drafts."""
