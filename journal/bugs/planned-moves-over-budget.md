@@ -180,7 +180,8 @@ The gap now has 100 visits for each rider, which also allows for the phone's own
 ## A slow verifier's cell went to the cold standby
 
 A shifted test showed this: in one seed of ten, a cell that left a slow verifier resumed 0.3 s late. It went to the first standby that was clearly quicker, and that was the idle one. The warm one seemed slow, since each of its batches was prefilling the cell's copies.
-Once a cell is leaving, a warm standby now need only be clearly quicker than the primary's worst batches, if its bare ones beat the primary's best. That has a price if the warm standby slows down at the same moment, which is one fault more than is planned for. In a tester's fleet, 2 of 8 such seeds were up to 0.7 s late, against none before, and 5 of 9 without the test of bare batches. `tests/sim/test_late_leaving.py` runs ten seeds, of which one failed without that.
+Once a cell is leaving, a warm standby now need only be four times as quick as the primary's worst batches. `tests/sim/test_late_leaving.py` runs ten seeds, of which one failed without that.
+I first asked for only twice. A tester then slowed the warm standby too, and 9 of 16 seeds were late. With four times it was one, as with the old choice.
 
 ## A home whose verifier is lastingly slow
 

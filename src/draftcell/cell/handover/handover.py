@@ -38,20 +38,16 @@ def _warm(roomy: Successor, fit: list[Successor], listed: list[Successor], pligh
 
     A primary whose writes go unconfirmed may itself be deaf. So a warm standby that it does not hear is asked once.
 
-    A warm one's batches are long with the copies that they prefill. The cell is leaving anyway, so if its bare batches
-    are clearly quicker, its others are compared with this verifier's worst, and not with its best.
+    A warm one's batches are long with the copies that they prefill. The cell is leaving anyway, so they need only be
+    four times as quick as this verifier's worst, though its best may be from before it slowed.
     """
-    at_worst = plight._replace(batches=replace(plight.batches, least_s=plight.batches.most_s))
-
-    def would_do(theirs: Condition) -> bool:
-        quick = evidence.CLEARLY * theirs.batches.least_s < plight.batches.least_s
-        return rule.lagging(at_worst if quick else plight, theirs)
-
+    ours = plight.batches
+    plight = plight._replace(batches=replace(ours, least_s=max(ours.least_s, ours.most_s / evidence.CLEARLY)))
     rivals = fit[: fit.index(roomy)]
     if plight.reason == rule.UNCONFIRMED:
         rivals += [each for each in listed if each not in fit and each.passed_over_at == -inf]
     warm = (each for each in rivals if each.condition.willing and not each.condition.cold)
-    return next((each for each in warm if roomy.condition.cold and would_do(each.condition)), roomy)
+    return next((each for each in warm if roomy.condition.cold and rule.lagging(plight, each.condition)), roomy)
 
 
 class Handover:
