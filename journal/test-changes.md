@@ -716,3 +716,24 @@ A server now [takes that for a freeze](bugs/frozen-machine-spares-erased-text.md
 | The judge's four scripts of a reply whose age its primary was sure to know | They wait out the erasure's age in the outage, where they had set its lease back. The judge and the assertions are the same. |
 | The command tells servers how old an erasure is | The servers are locked out of the store, and the age is the true one of about 12 s, not a planted hour. The assertions are the same. |
 | A successor that hears of the erasure only later | **It is now expected to fail.** That history is the fix's cost. |
+
+## A further reading, from 5054a6e1 to 93af14b4
+
+A tester of handovers, who wrote none of these, read every changed line of an existing test. No checker changed. The verdicts above on c3d4059a, e161a40a, accebced and 562309ff stand, with these additions.
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| accebced | Riders on time, over four seeds | Looser for a single run, and one run uses that: the four have 18 of 18, **7 of 9**, 21 of 21 and 15 of 15 on time. The total is 96.8%, so two more late riders would fail it. The two checks of rates now hold in four runs, which is stricter. |
+| c3d4059a | Seed 60005946 of `hub` | Looser, and needlessly so by now. The seed has passed since 6fa06671, and is late by 0.4 s with that rule left out. That commit's own test covers only its predicate, so the seed should be pinned again. |
+| e161a40a | A stalling primary | The first test is stricter. The second is looser: the last rider's token may come 9.6 s after the fault, where it was 6.6 s. |
+| e161a40a | Two copies have met | As strict. The assertions are the same. |
+| 562309ff | Ten seeds for a slow verifier | Stricter. In none is a standby slow too, so they miss the cost of that commit's rule: with a warm standby at 300 ms, 9 of 16 seeds were late, and 1 of 16 with the earlier choice. |
+| 93af14b4 | A later reply in the middle of a move | As strict for an erasure that was made in the outage. All 12 cases fail if nothing is spared. |
+| 93af14b4 | A primary that hears just after a cut | **Looser.** Its old history, in which the successor serves for 5 s before it hears, now loses the reply in both cases, as running the old test showed. That is the fix's stated cost. Demanding tokens is stricter, and both cases fail if nothing is spared. |
+| 93af14b4 | A successor that hears only later | **Looser.** It passed, and is now expected to fail. The promises and the known issues say so. |
+| 93af14b4 | The judge's four scripts | As strict. The ages are the same, and each still has its twin that must be caught. Read, not run. |
+| 93af14b4 | The command tells an erasure's age | The assertions are the same, but the servers are now locked out of the store. It also depends on real time now: by its own comment, the rest must take under 40 s. Read, not run. |
+| 93af14b4 | Frozen clocks | Stricter. An expected failure must now pass. Read, not run. |
+| 7be22e37, 9c2d1658, 12ac8bad, d59c1399, 0e073cbc | A rename, imports and new tests | As strict. |
+
+The rule of 6fa06671 was then taken out, so seed 60005946 is late again and stays unpinned. The rule of 562309ff was narrowed as that tester proposed.
