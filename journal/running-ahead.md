@@ -63,8 +63,8 @@ Its idle time had another cause. After each batch the owner waited up to 1.5 ms 
 | Design | The larger hub's verifier is busy | Tokens/s | On time |
 | --- | --- | --- | --- |
 | Before | 85% to 86% | 20,580; 20,686 | 97.5%; 97.9% |
-| Every round has two batches, so that half of the workers plan while the rest run (d018b791) | 87% | 19,936 | 97.9% |
-| A worker queues a slice that is only nearly full (branch `trial-partial-queue`) | 86% to 87% | 20,482; 20,974 | 98.0%; 97.7% |
+| Every round has two batches, so that half of the workers plan while the rest run (05dfab66) | 87% | 19,936 | 97.9% |
+| A worker queues a slice that is only nearly full (255b41d4) | 86% to 87% | 20,482; 20,974 | 98.0%; 97.7% |
 | **Once three waits in four have been in vain, the owner queues what it has just before the batch ends** | 97% | 21,500 | 98.4% |
 
 Longer rounds made each worker's verifier look slower to the forecast, so it copied more: 2.3 prefills of each prompt, against 1.9. The second row, the second run of the third, and the last also have [a form of the rule for roomy helpers](runs-on-helpers.md#a-helper-with-free-slots), so the rows differ in more than one thing.
