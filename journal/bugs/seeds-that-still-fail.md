@@ -19,6 +19,7 @@ These fail at 44cbeef1. Time ran out before any fix was tried. The causes come f
 | 302000019 `models`, at 8bbed455 | The same | [A false alarm](#traced-for-070), which is mended. The row above looks alike, but was not replayed. 60005946 and 82000005 passed at that commit, with no fix. |
 | 311000031 `hub`, at 80c575f0 | A wait of 2.9 s | [A new primary gave up a host too soon.](#traced-for-070) It is fixed. At 37aff5e9 the run had shifted, and had a wait of 2.2 s with the next row's cause. |
 | 311000229 `hub`, at 80c575f0 | A wait of 2.2 s | [A busy worker passes for a late helper.](#a-busy-worker-passes-for-a-late-helper) It is fixed. |
+| 320000105 `first`, at 04ad1a8d | A cell stood still for 10 s, though it lacked only one server | Its only listed standby was wiped at the end of an outage of the store, after an edit of the fleet. The primary then waited for the copy of an isolated server, while a new candidate caught up 25 times a second. It went on when that server returned. Not traced further, and open. |
 | 311000987 `sited`, at 80c575f0 | A record listed a server that lacked shown tokens | [A false alarm](stale-start-expires-in-doubt.md), which is mended |
 | 311000835 `first`, at 80c575f0 | Text expired early | [An ack was held, and a clock was fast.](held-ack-expires-early.md) It is fixed. |
 | 311000690 `notices`, at 80c575f0 | A cell showed no token | [A worker that wants over half of the cache is passed over.](#a-worker-that-wants-over-half-of-the-cache) It is open. |
