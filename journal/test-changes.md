@@ -737,3 +737,23 @@ A tester of handovers, who wrote none of these, read every changed line of an ex
 | 7be22e37, 9c2d1658, 12ac8bad, d59c1399, 0e073cbc | A rename, imports and new tests | As strict. |
 
 The rule of 6fa06671 was then taken out, so seed 60005946 is late again and stays unpinned. The rule of 562309ff was narrowed as that tester proposed.
+
+## A second reading of e161a40a and 93af14b4
+
+A tester of erasures read both. Six faults were planted in a copy of the source, and the old and the new forms of 93af14b4's tests were each run on their own commit.
+The faults were: spare nothing, drop a given age, ignore the peers' stopwatches, do not name the erasure, make a moved session old, and have the command send no age.
+The new forms caught all that the old ones did, but for the test that is now expected to fail. Neither form of these tests caught the ignored stopwatches. No fault was planted for e161a40a.
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| e161a40a | A short copy in a doubt, when two copies have met | As strict. The moment still comes before the census is over, by 13 ms, and the assertions are the same. It now comes in a joint line, so this case no longer has a meeting in the primary's own line. |
+| e161a40a | A stalling primary whose standbys cannot claim | Stricter. It wants a token in each of four spans, where it had one, and the same primary throughout. |
+| e161a40a | The same, with standbys that may claim | **Weaker, as its title says.** One half has stricter assertions on an easier history. The other keeps the history, but allows the last token up to 9.7 s, where it allowed 6.6 s. The old form fails at 93af14b4. The wait of about 7 s is beyond the promised 5 s, and is not among the known issues. |
+| 93af14b4 | A later reply in the middle of a move | As strict. The same cases fail for each planted fault. |
+| 93af14b4 | The judge's four scripts | As strict. The same number fail for each planted fault. The old forms planted an age that etcd cannot give. |
+| 93af14b4 | The command tells servers how old an erasure is | As strict: both forms fail if it sends no age. **It now depends on real time,** and fails if the servers take over about 40 s to restart. Its three cases passed on a busy machine. |
+| 93af14b4 | A primary that hears of an erasure just after a cut | **An easier history,** with one more assertion. The successor no longer serves for 5 s before the erasure reaches the store. That history can really happen, and both of its cases fail at 93af14b4. No expected failure keeps it, though it is of the same kind as the next row's. |
+| 93af14b4 | A successor that hears of the erasure only later | **Given up,** as the commit says. The added `or []` only makes the failure an assertion's. |
+| 93af14b4 | Frozen clocks | Stricter. An expected failure now passes, and two other tellers are new. Every freeze lasts 60 s, so no test notices that 6d6cb4d8 serves erased text again after one of 12 s. |
+
+No test had a cell's servers judge one age differently. On real servers they did in 5 of 41 slow erasures at 93af14b4, in none of 21 before it, and in none of 16 at 6d6cb4d8.

@@ -29,7 +29,7 @@ A new `erase`, without `--id`, is another erasure, which the copies do not name.
 
 ## The fix
 
-A server knows when it last had all of the store's erasures. One that is new to it reached the store after that. If its age would put it earlier, by 10 s more than the clocks' rates explain, that age is not used (`ErasureStore.usable`).
+A server knows when it last had all of the store's erasures. One that is new to it reached the store after that. If its age would put it earlier, by more than the clocks' rates explain, that age is not used (`ErasureStore.usable`).
 Each process checks every age for itself, whether it comes from the store, a peer, another worker or the command. It passes on no age that it has refused, and no message has changed.
 The check uses only the steady clock. A date that has been put right on this machine says nothing of the sessions that a frozen peer has dated.
 
@@ -41,14 +41,14 @@ On three real servers, with the tester's script, all four replies were erased in
 | Check only the store's ages, which cannot be older than the erasure's arrival there | It would lose no later reply. But a peer that ran on, or the command, often tells a thawed server first. Not built. |
 | **Refuse any age that is too great** | Built. |
 
-The first form (93af14b4) had no such 10 s. A tester ran `erase` from 0.5 s away, and in 3 of 11 runs a cell's servers disagreed about replies that began during the command, since each went by its own last reading. The primary erased them, and a standby served them after a failover.
+At first the command counted an erasure's age from its own start. A tester ran it from 0.5 s away, and in 5 of 41 runs a cell's servers disagreed about replies that began meanwhile, since each went by its own last reading. The primary erased them, and a standby served them after a failover.
+I then allowed every age 10 s more (6d6cb4d8). That ended the disagreement, and the same tester had erased text served after a freeze of 12 s. Now the command counts from when the store has answered, as the tester proposed. In a copy with that change, 29 slow erasures had no disagreement, and three freezes leaked nothing. No test in the suite has a slow command.
 
-**It has a cost.** An erasure that took over 10 s to reach the store looks just like a freeze, so it now [takes later replies](erasure-takes-later-replies.md#what-is-left) in a cell that read the store meanwhile. A test that passed is now expected to fail.
+**It has a cost.** An erasure that was slow to reach the store looks just like a freeze, so it now [takes later replies](erasure-takes-later-replies.md#what-is-left) in a cell that read the store meanwhile. A test that passed is now expected to fail.
 
 ## What is left
 
 - **A reply that began after the server last read the store** is still spared, if the erasure's age is less than the time that the server has counted since that reading. A server that holds a cell reads it every few seconds, so the erasure must then come in the freeze's last few seconds. In an outage of the store, that window is as long as the outage.
-- **A reply from the last 10 s before that reading** is spared too, if the machine wakes within about 10 s of the erasure.
 - **A process that starts after the thaw** has no such reading, and may still trust the machine's stopwatch, or a frozen peer's. It can spare any earlier reply, unless it reads the erasure from its disk.
 
 Only sparing nothing is safe with any clock. So [the promises](../../docs/promises.md#what-is-assumed) assume a new `erase` after a freeze.

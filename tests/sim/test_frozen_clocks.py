@@ -3,7 +3,7 @@
 import pytest
 from sim.test_erasures_spread import put
 from sim.test_expiry_by_line import QUIET, holders
-from sim.test_later_replies import EARLIER, ERASURE, LATER, reply
+from sim.test_later_replies import EARLIER, ERASURE, reply
 from simulated import running
 
 from draftcell.protocol import phone as wire
@@ -73,14 +73,3 @@ def test_an_erasure_takes_an_earlier_reply_although_the_freeze_came_late_in_an_o
     heal()
     wake()
     assert_erased(sim)
-
-
-def test_a_command_that_is_slow_to_reach_the_store_is_not_taken_for_a_freeze():
-    sim = with_an_earlier_reply()
-    erased_at = sim.world.now
-    sim.run_for(3)
-    reply(sim, wire.Ask(1, LATER))
-    sim.store.leases[ERASURE] = erased_at
-    put(sim.store, ERASURE)
-    assert_erased(sim)
-    assert len(holders(sim, LATER)) == 3

@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from math import inf
 
 import msgspec
 from msgspec.structs import replace
@@ -79,7 +80,7 @@ async def _erase(file: FleetFile, fleet: Fleet, erasure: Erasure, deadline: floa
     async with AdminClient(fleet) as admin:
         _check_releases((statuses := await admin.statuses(fleet.servers)).values())
         print(f"erasure {erasure.id}", flush=True)
-        made_at = time.monotonic()
+        made_at = inf  # it counts from when the store has it. Servers would differ over an earlier time.
         while True:
             if unrecorded:
                 unrecorded, age_s = await _record(fleet, packed)

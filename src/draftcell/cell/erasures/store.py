@@ -18,7 +18,6 @@ PARTS_A_READ = 8  # 3,000 keys of a set of 100,000
 FEW_ERASURES = 8  # of one read, whose ages are read even if only other servers may need them
 MOST_FAILED_TRIES = 3  # in a row, to read ages from a store that answers otherwise
 LOOK_EVERY_S = 2 * AUDIT_S  # where no cell reads its record
-ON_ITS_WAY_S = 10.0  # to the store. Within that no server suspects a freeze, so all judge a slow command alike.
 REREAD_EVERY_S, PARTS_A_REREAD = 60.0, 4  # so one server alone goes through every part in about an hour
 
 
@@ -115,7 +114,7 @@ class ErasureStore(Records):
         than that, the sessions here may be older than they seem, and it must spare none. An erasure that was slow to
         reach the store looks the same, but then the store's own count of its age is still usable.
         """
-        since_s = self._clock.time() - self._had_all_at + ON_ITS_WAY_S
+        since_s = self._clock.time() - self._had_all_at
         too_old = b"".join(erasure for erasure, age_s in ages_s.items() if CLOCK_RATE * age_s > since_s)
         if not too_old:
             return ages_s
