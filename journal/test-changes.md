@@ -736,7 +736,7 @@ A tester of handovers, who wrote none of these, read every changed line of an ex
 | 93af14b4 | Frozen clocks | Stricter. An expected failure must now pass. Read, not run. |
 | 7be22e37, 9c2d1658, 12ac8bad, d59c1399, 0e073cbc | A rename, imports and new tests | As strict. |
 
-The rule of 6fa06671 was then taken out, so seed 60005946 is late again and stays unpinned. The rule of 562309ff was narrowed as that tester proposed.
+The rule of 6fa06671 now counts seats, and seed 60005946 is pinned again. The rule of 562309ff was narrowed as that tester proposed.
 
 ## A second reading of e161a40a and 93af14b4
 

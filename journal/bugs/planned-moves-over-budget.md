@@ -192,5 +192,6 @@ At 44cbeef1 the first passed, and the second waited 2.14 s. Both passed after c3
 At 4877a3ea the second waited 2.4 s again, and it was traced. The home's verifier had gone from 30 to 600 ms a batch, with one slot, and one worker's cell nearly filled it.
 The other worker's share is a third, but a slice cannot have less than one slot, and `VerifierOwner.terms` prices that slice as one batch. So that worker reports room for two sessions, and its cell returns. Four riders then take 2.4 s a round.
 
-I tried keeping a cell away while its home's latest batches would make a round longer than 1.3 s (6fa06671). That passed the seed only by counting every linked phone. A tester showed that idle phones then kept a cell from a weaker home for good, and kept one that had lost its shaper from leaving.
-Counting sessions instead did not pass the seed, so the rule was taken out. The home would have to be asked about the round of all its workers, which was not built. A test of those terms is expected to fail.
+A cell now stays away while its home's latest batches would make a round for its seats longer than 1.3 s, and its own are clearly quicker (`evidence.too_slow_to_return_to`). The home is measured again meanwhile. Both seeds pass with that, and fail without it.
+My first form (6fa06671) counted every linked phone, and held any planned move. A tester showed that idle phones then kept a cell from a weaker home for good, and kept one that had lost its shaper from leaving. Counting only running sessions did not pass the second seed, so I took the rule out, and the first seed then waited 6 s.
+It sees one worker's seats, so several small cells of a hub can still overfill such a verifier together. The home would have to be asked about the round of all its workers, which was not built. A test of those terms is expected to fail.

@@ -28,7 +28,7 @@ def test_a_worker_whose_text_needs_over_half_of_the_cache_is_not_passed_over_for
 
 
 def test_a_cell_keeps_its_times_although_its_homes_verifier_is_lastingly_slow():
-    keep_their_times({77001315: "third"})
+    keep_their_times({60005946: "hub", 77001315: "third"})
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="planned-moves-over-budget.md")

@@ -7,6 +7,7 @@ primary's. If all are slow, the cell stays, and admission refuses newcomers.
 
 from math import ceil
 
+from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.protocol.peer import Batches
 from draftcell.replication.timing import ANSWER_S
 
@@ -31,6 +32,11 @@ def seems_quicker(ours: Batches, theirs: Batches, sessions: int, times: float = 
 def quicker_batches(ours: Batches, theirs: Batches, sessions: int) -> bool:
     """Batches from before the primary's trouble began show nothing, since it may have struck both."""
     return theirs.recent and seems_quicker(ours, theirs, sessions)
+
+
+def too_slow_to_return_to(ours: Batches, home: Batches, sessions: int) -> bool:
+    """Its fit may date from before it slowed down. Its latest batches show that so many would have their turns late."""
+    return batches_for(sessions, home) * home.least_s > LONGEST_WAIT_S and seems_quicker(home, ours, sessions)
 
 
 def guests_had_better_leave(helper: Batches, primary_batch_s: float) -> bool:

@@ -140,7 +140,7 @@ class Handover:
         if not wanted:
             return False
         successor = wanted[0]
-        self._prepare(successor, own, plight, now)
+        self._prepare(successor, own, plight, reason == HOMEWARD, now)
         # A drain goes ahead in the end. If that could break a promise it waits for the last call, as a crash is worse.
         forced = now > self._draining_since + PATIENCE_S and (plight.stopping or not self.unsafe)
         if forced or not self.held:
@@ -175,7 +175,7 @@ class Handover:
         at = max(steady_at, self._crowds.came_at + STRAGGLERS_S, home.passed_over_at + PATIENCE_S)
         return home.name == self._context.candidates[0] and now >= at
 
-    def _prepare(self, successor: Successor, own: Condition, plight: Plight, now: float) -> None:
+    def _prepare(self, successor: Successor, own: Condition, plight: Plight, homeward: bool, now: float) -> None:
         """Ask the successor to get ready, and note anything for which the move would not keep every promise."""
         name, theirs = successor.name, successor.condition
         # A cell that is being thinned fits only once the latest estimate agrees, since the move is timed by that too.
@@ -193,8 +193,11 @@ class Handover:
             trip = f"with a round trip of {successor.round_trip_s * 1000:.0f} ms to {name}"
             self.held = f"phones would wait {wait_s:.1f} s {trip}, and the limit is {PROMISED_WAIT_S:.0f} s"
         no_room = not own.draining and crowded and (own.room > 0 or theirs.seats + sessions > own.seats)
+        seats = theirs.seats + min(own.seats, own.phones)  # this server's may be of other cells, and phones may be idle
+        no_room |= (slow := homeward and evidence.too_slow_to_return_to(own.batches, theirs.batches, seats))
         # Whatever holds the move, since a slow verifier is then measured again.
-        self._poll(successor, planned=True, measure=self._thinning and MARGIN * successor.batch_s > load.batch_s)
+        measure = slow or (self._thinning and MARGIN * successor.batch_s > load.batch_s)
+        self._poll(successor, planned=True, measure=measure)
         patient, guard = now < self._wanted_since + READY_WITHIN_S, self._guard
         cold = (own.draining or self.closing or not self.held) and not no_room and not guard.ready_for(name, now)
         if cold and (patient or own.draining or not (plight.pooled and 0 < guard.move_s <= guard.most_s)):
