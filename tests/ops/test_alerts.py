@@ -49,8 +49,11 @@ class Recording:
     def wait_for(self, start, least=1):
         return until(lambda: any(name.startswith(start) and value >= least for name, value in self.scrape().items()))
 
-    def hold(self, minutes, *alerts, edit=lambda series: series):
-        """Counters go on rising as they did since the last state. By the end, these alerts must have begun to fire."""
+    def hold(self, minutes, *alerts, edit=lambda series: series, quiet_at=None):
+        """Counters go on rising as they did since the last state. By the end, these alerts must have begun to fire.
+
+        They must not have fired in the last state, or else in the scrape `quiet_at`.
+        """
         series, last = edit(self.scrape()), self.scrapes[-1] if self.scrapes else {}
         rises = {
             name: value - last.get(name, value) for name, value in series.items() if re.search("_total|_bucket", name)
@@ -62,7 +65,8 @@ class Recording:
             )
         for alert in alerts:
             firing = f'group(ALERTS{{alertstate="firing",alertname="Draftcell{alert}"}})'
-            self.expected += [(firing, before, False), (firing, len(self.scrapes) - 1, True)]
+            quiet = firing, before if quiet_at is None else quiet_at, False
+            self.expected += [quiet, (firing, len(self.scrapes) - 1, True)]
 
     def none_so_far(self):
         self.expected.append(('last_over_time(ALERTS{alertstate="firing"}[1d])', len(self.scrapes) - 1, False))
@@ -150,6 +154,7 @@ def test_each_other_alert_fires_on_its_trouble(tmp_path):
         recording.hold(2, "FewFilesLeft")
         front.rlimit(resource.RLIMIT_NOFILE, limit)
 
+        with_standbys = len(recording.scrapes) - 1
         for name in "bc":
             fleet.kill(name)
         recording.wait_for('draftcell_concern{cause="waiting"')
@@ -159,7 +164,9 @@ def test_each_other_alert_fires_on_its_trouble(tmp_path):
         recording.wait_for("draftcell_longest_wait_seconds", 2)
         recording.wait_for("draftcell_serving")
         until(lambda: metric(fleet, "a", 'save_seconds_sum{cell="0"}') > 2)  # the held saves are counted a little later
-        recording.hold(11, "LongWait", "SlowSaves")
+        recording.hold(11, "SlowSaves")
+        # A sample may already have caught a wait of over 2 s, just before the primary came to doubt that it still led.
+        recording.hold(0.25, "LongWait", quiet_at=with_standbys)
 
         (tmp_path / "other").write_text(secrets.token_urlsafe(32))
         save_fleet(tmp_path / "other.toml", replace(fleet.settings, secret_file=str(tmp_path / "other")))
