@@ -762,3 +762,7 @@ No test had a cell's servers judge one age differently. On real servers they did
 
 `test_each_other_alert_fires_on_its_trouble` failed once on a busy machine. It wanted that alert to be quiet while both standbys were dead, and to fire when one returned. The gauge counts a wait in progress until the primary doubts that it still leads, and a sample caught one of 2.18 s in that time. The wait was real, so the alert was right.
 The test now wants it quiet before the standbys die, and firing after one is back. It no longer says anything of the time between.
+
+## Whole copies and a quiet helper
+
+`test_whole_copies_go_half_way_to_evening_out_the_turns` expected 6 of 40 sessions to move to a quiet helper, and now expects 8. That follows from [the lower price of such a helper](runs-on-helpers.md#a-helper-with-free-slots). It is still an exact count, and its other four cases are unchanged.

@@ -53,7 +53,7 @@ def test_a_copy_that_is_nearly_whole_draws_a_session_from_a_leaving_verifier_if_
 
 @pytest.mark.parametrize(
     ("helper", "host", "rows"),
-    [(QUIET, 0, {1: 6}), (BUSY, 0, {}), (SLOW, 0, {}), (QUIET, 1, {0: 12}), (BUSY, 1, {0: 37})],
+    [(QUIET, 0, {1: 8}), (BUSY, 0, {}), (SLOW, 0, {}), (QUIET, 1, {0: 12}), (BUSY, 1, {0: 37})],
 )
 def test_whole_copies_go_half_way_to_evening_out_the_turns(helper, host, rows):
     warm = {(row, n): 0 for row in (0, 1) for n in range(40)}
