@@ -3,7 +3,36 @@
 These are real processes on a virtual machine with 32 AMD EPYC cores. Up to three runs shared it. Every run was also judged by an audit that shares no code with the checker.
 There were too few runs: most goals ask for three. [The CPU for a token](calm-servers.md#on-real-processes) and [the full storm day](storm-on-many-machines.md) have their own pages.
 
-## On quiet hosts
+## With running ahead
+
+These are of 341542f7. Those with a star are of 4b176534, which priced roomy helpers differently. All kept every promise, and phones ran 1 to 15 ms late at p99. Goals in bold were missed in some run.
+
+| Scenario | On time; goal | Whole; goal | Tokens/s; goal | Prefills of a prompt | Longest calm wait; resume |
+| --- | --- | --- | --- | --- | --- |
+| `line` | 97.9%*, 96.6%; **97%** | 99.9%*, 100%; 98% | 4,395*, 4,403 | 1.05 | 0.84; 0.97 s |
+| `line-overloaded`* | 56.8%; **60%** | 89.6%; **95%** | 5,665; **5,900** | 1.17 | 0.62 s |
+| `line-overloaded-lost` | 51.4%; 45% | 84.1%; **92%** | 5,312; **5,500** | 1.17 | 1.34; 1.64 s |
+| `push-alert` | 90.5%; 90% | 100%; 98% | 12,391 | 1.78 | 0.88 s |
+| `push-alert-lost` | 34.7%; **40%** | 99.0%; 92% | 12,284; 11,500 | 2.51 | 1.51; 3.02 s |
+| `twin-hubs`* | 98.4%; **99%** | 98.7%; 98% | 21,500; **23,500** | 1.79 | 1.32; 1.88 s |
+| `district-lost`, and with seed 66 | 100%, 99.9%; 97% | 98.0%, 98.7%; 98% | 5,128, 4,971 | 1.41 | 0.89; 1.23 s |
+| `hub-lost` | 74.2% | | 48,432; **50,000** | 3.37 | 1.72; 4.09 s |
+| `storm.py 5`, seeds 5501 and 5502 | 100%; 99% | 100%; 98% | 23,535, 23,774 | 1.01 | 0.86 s |
+| `rush-hour`; `faults`; `hub`* | | | 6,209; 6,051; 69,327 | | 1.03; 2.03 s |
+
+`hub` was judged by the checker alone. `uneven-line` gave 10,015 before its faults.
+
+**How far above the storm's load 99% holds.** With 1.07 times the asks, 99.5% were on time (seed 5503). With 1.15 times, 94.9% were (seed 5302*), and 80% in the last 20 s. So the limit is a little over 1.07, where the model's is 1.15.
+
+**`metro.py 40` with a tenth of the riders** kept every promise with seeds 5401 to 5403, at 744ae2f2. All riders were on time, the longest calm waits were 0.98, 1.11 and 0.98 s, and no resume took over 2.1 s. Two of those hosts were busy, and phones ran up to 33 ms late.
+
+**Why the overloaded lines miss.** With no wait between batches and no cost of CPU, the simulator gives `line-overloaded` 60.7% on time, 91.5% whole and 5,772 tokens/s, and its lost twin 86.0% whole and 5,432. So the goals for those two figures are beyond this design even then.
+An ask costs a verifier 23 ms of prefill, 11 ms of checks, and 14 to 18 ms of batches' fixed cost, since the room for a loss leaves a batch 77 to 100 sessions. Copies add a tenth to the prefill. A rider leaves after 60 s, and the backlog lasts longer than that.
+
+**Why `hub-lost` misses.** It makes about 57,000 tokens/s until the crash, and 22,000 for the 20 s after it. The surviving hub's workers are then at 70% to 90% of a core, and for over half of the time its inherited cells give only due turns, so that copies can catch up. The three weak verifiers spend three quarters of their time on those copies.
+Letting replies run while the forecast is hopeless anyway was not tried. No cell was dark in these three runs: 45,260 and 39,489 came from earlier commits of that day, the second on a busy host.
+
+## Before running ahead
 
 These are of 9383835a, or of its sources a few commits earlier where marked with a star. They kept every promise, and phones ran 2 to 27 ms late at p99. Goals in bold were missed.
 
@@ -19,11 +48,11 @@ These are of 9383835a, or of its sources a few commits earlier where marked with
 | `storm.py 5`, seeds 4802 and 4803 | 100%; 99% | 100%; 98% | 23,612, 23,649 | 1.01 | 1.01 s |
 | `faults`* | | | 6,000 | | 1.02; 2.99 s |
 
-Seed 4713 of the storm also had every rider on time, just before c32d1410. How far above that load 99% holds was not measured.
+Seed 4713 of the storm also had every rider on time, just before c32d1410.
 
 `push-alert` prefilled each prompt 1.2 times before [a hub's workers divided their heirs' time](bugs/late-waits-after-a-hubs-crash.md#the-workers-each-spent-the-whole-forecast). The further copies are what keeps `push-alert-lost` within its 5 s.
 
-## `hub-lost`
+### `hub-lost`
 
 At 8bbed455 it gave 46,522 tokens/s, for goals of 50,000 and 55,000. It had 73.5% on time and resumed within 3.6 s, but seven cells were dark for over 15 s. [The trickle](room-for-one-loss.md#a-trickle-while-the-room-is-won-back) came of that.
 At db4a547b it gave 46,510, with 74.2% on time and resumes within 3.7 s, and **one cell was still dark.** That was one of the surviving hub's own, and its cause was not traced.
@@ -44,4 +73,6 @@ No token was lost or wrong in any of them.
 
 ## Seeds of `chaos`
 
-291 fresh seeds from 310000000 passed at cab79d07. Of 1,000 from 311000000 at 80c575f0, [7 failed](bugs/seeds-that-still-fail.md). In one, a reply expired 0.6 s early. In another, a record listed a server that lacked shown tokens. No other lost, changed or leaked text.
+291 fresh seeds from 310000000 passed at cab79d07. Of 1,000 from 311000000 at 80c575f0, [7 failed](bugs/seeds-that-still-fail.md). In one, a reply expired 0.6 s early. In another, a record listed a server that lacked shown tokens. No other lost, changed or leaked text. The first is fixed, and the second was a false alarm.
+
+SWEEP
