@@ -63,7 +63,7 @@ async def _erase(file: FleetFile, fleet: Fleet, erasure: Erasure, deadline: floa
 
     async def tell(server: ServerSettings) -> None:
         ours = getattr(statuses.get(server.name), "release", __version__) == __version__  # 0.5.0 refuses an age
-        body = msgspec.json.encode(replace(erasure, age_s=time.monotonic() - made_at) if ours else erasure)
+        body = msgspec.json.encode(replace(erasure, age_s=max(time.monotonic() - made_at, 0.0)) if ours else erasure)
         try:
             async with admin.request("POST", server, "/erase", ERASE_WITHIN_S + 2, body) as response:
                 answer = msgspec.json.decode(await response.read(), type=Erased)
@@ -84,7 +84,7 @@ async def _erase(file: FleetFile, fleet: Fleet, erasure: Erasure, deadline: floa
         while True:
             if unrecorded:
                 unrecorded, age_s = await _record(fleet, packed)
-                made_at = min(made_at, time.monotonic() - age_s)
+                made_at = inf if unrecorded else time.monotonic() - age_s
             await asyncio.gather(*(tell(each) for name, each in servers.items() if unrecorded or name not in answers))
             while added := [each for name, each in servers.items() if name not in answers and name not in failures]:
                 await asyncio.gather(*map(tell, added))
