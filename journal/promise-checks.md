@@ -1658,3 +1658,23 @@ The first check's other runs counted no tokens and did not measure their own lat
 | 15 disturbances of files; 141 random flips and cuts | 17a6b29; 71f1375 | Held |
 | Upgrades, old folders, fleet edits, `switch-model`, and stores restored or replaced | 975b0bc, e215972, 17a6b29 | Held, but for one piece of wrong advice |
 | Rotation and revocation; full and closed logs; expiry; `erase` | 8917c9e, 71f1375, e215972, 975b0bc, 17a6b29 | Held, once a stray file no longer stopped the sweep |
+
+## After the last fixes to erasures and handovers
+
+A tester who wrote none of the code ran these at 341542f7, at low priority on a machine that was also running CI.
+
+| Case | Result |
+| --- | --- |
+| The machine that runs `erase` is offline for the command's first second or so | **Broken** in 9 of 84. The primary erased a reply that began meanwhile, and a standby kept it. In the one failover tried, it was served again. The control held 61 times, as did 62 longer outages. A copy that gives no age until the store has the erasure held 110 times. |
+| A slow `erase`; three freezes | Held, in 10 erasures; held |
+| Phones leave and resume together | Held, 543 replies |
+| Six servers in three zones, two with no verifier, with lending and caches, under 9 faults | Held, 147,986 tokens. The longest wait in a failover was 2.51 s. The checker caught three planted faults. |
+| The same with a surge that overfills it, under 11 faults | No token was wrong or lost in 65,556, with 899 refusals. The longest wait in a failover was 3.12 s. One health check took over 0.5 s. One wait of 2.12 s passed only because the test's phones were themselves 0.25 s late. |
+| A weaker home; a primary that loses its shaper or its CPU (simulated) | Held |
+| A weaker home, an almost idle cell, and standbys with busy cells of their own (simulated) | No promise was broken, but the cell was still away after 75 s. Without the rule for slow homes it returned, and 26 more requests were refused. With idler phones it stayed away either way. |
+| A warm standby slows too (simulated) | Held in 15 of 16 seeds. The other waits 2.19 s, with the old choice too. Seven more held with a milder slowing. |
+| Quick helpers, near and far, mostly with a fault (simulated) | Held in 31 seeds. They gave up to 45% more tokens than with the earlier rule, and never over 1% fewer. |
+| The review's 13 cases about apps | Held |
+| 66 cases of bugs fixed earlier | 45 held, and 13 were not reached. Eight cannot start their servers in a user namespace. Three of the 45 first timed out while installing packages with no network. |
+
+The command now gives no age until the store has the erasure, as in that copy. No test in the suite has that case.

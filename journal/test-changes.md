@@ -766,3 +766,22 @@ The test now wants it quiet before the standbys die, and firing after one is bac
 ## Whole copies and a quiet helper
 
 `test_whole_copies_go_half_way_to_evening_out_the_turns` expected 6 of 40 sessions to move to a quiet helper, and now expects 8. That follows from [the lower price of such a helper](runs-on-helpers.md#a-helper-with-free-slots). It is still an exact count, and its other four cases are unchanged.
+
+## A reading from 93af14b4 to 341542f7, and of three earlier commits
+
+A tester who wrote none of these read every changed line of an existing test. No checker changed. Six faults were planted in memory, and five were caught.
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| 291ce4d9 | The rule for a slow home | **Looser.** The test went with the rule, but 341542f7 brought back the same function without it. Its three assertions still hold, so it can be restored as it was. |
+| 291ce4d9 | Idle phones; a lost shaper | New, and both pass. The first fails if every slower home is refused. |
+| 341542f7 | Seed 60005946 of `hub` | Stricter. The test passes, and fails without the rule. |
+| 6d6cb4d8, 412b9ee8 | A command that is slow to reach the store | Added and then removed, so the file is as it was at 93af14b4. **Nothing replaces it,** and the servers still disagree if the command's first try fails. |
+| 2209456c | None | **Its rule has no test** among those of late leaving and of slow starts. All ten pass with the earlier factor of two. |
+| 16bda739 | A crowded cell and quick helpers; workers that never answer in time | New, and both pass. The first fails if no helper counts as roomy. |
+| 0c64265b | Seed 320000105 | A new expected failure, which fails as expected. |
+| 8b00889d | The report of a real fleet's failure | As strict. It adds notes to an error and raises it again, and no limit changed. Read, not run with a real fleet. |
+| 86f34986 | A server stays unfit when the others fall silent | As strict overall, but it is more than a rename. The stub now supplies the answer that must be remembered, so it passes if a server forgets. The same commit's simulated test fails for that fault. Another fails if a server stands aside although nobody has the edition. |
+| 00d13a5a | A full cell is thinned; a swap whose answer was lost | Stricter. The old limits stand, and there are two more assertions and six more cases, three of them with a planted bug. All pass. One other test is only renamed. |
+
+The test of the rule for a slow home is restored.

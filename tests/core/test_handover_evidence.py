@@ -141,3 +141,10 @@ def test_a_crowd_is_more_phones_than_come_by_chance(counts, came_at):
     for now, phones in enumerate(counts):
         crowds.note(phones, now)
     assert crowds.came_at == came_at
+
+
+def test_a_cell_does_not_return_to_a_home_whose_latest_batches_would_make_its_turns_late():
+    quick, slow = Batches(1, 0.03, 0.03), Batches(1, 0.6, 0.6)
+    assert evidence.too_slow_to_return_to(quick, slow, 3)
+    assert not evidence.too_slow_to_return_to(quick, slow, 2)
+    assert not evidence.too_slow_to_return_to(slow, slow, 3)  # staying would be no better
