@@ -20,6 +20,7 @@ These are of 341542f7. Those with a star are of 4b176534, which priced roomy hel
 | `storm.py 5`, seeds 5501 and 5502 | 100%; 99% | 100%; 98% | 23,535, 23,774 | 1.01 | 0.86 s |
 | `rush-hour`; `faults`; `hub`* | | | 6,209; 6,051; 69,327 | | 1.03; 2.03 s |
 
+Three more runs of `district-lost`, side by side, had 98.2%, 98.5% and 98.6% whole. A third seed of the storm, 5504, had every rider on time and prefilled 1.01 times.
 `hub` was judged by the checker alone. `uneven-line` gave 10,015 before its faults.
 
 **How far above the storm's load 99% holds.** With 1.07 times the asks, 99.5% were on time (seed 5503). With 1.15 times, 94.9% were (seed 5302*), and 80% in the last 20 s. So the limit is a little over 1.07, where the model's is 1.15.
@@ -75,4 +76,4 @@ No token was lost or wrong in any of them.
 
 291 fresh seeds from 310000000 passed at cab79d07. Of 1,000 from 311000000 at 80c575f0, [7 failed](bugs/seeds-that-still-fail.md). In one, a reply expired 0.6 s early. In another, a record listed a server that lacked shown tokens. No other lost, changed or leaked text. The first is fixed, and the second was a false alarm.
 
-SWEEP
+Of 245 from 320000000 at 744ae2f2, one stood still for 10 s. Of 1,000 from 321000000 at 04ad1a8d, 8 failed: five were late, and three broke rules of the bench. None of those 1,245 lost, changed or leaked text.

@@ -20,6 +20,11 @@ These fail at 44cbeef1. Time ran out before any fix was tried. The causes come f
 | 311000031 `hub`, at 80c575f0 | A wait of 2.9 s | [A new primary gave up a host too soon.](#traced-for-070) It is fixed. At 37aff5e9 the run had shifted, and had a wait of 2.2 s with the next row's cause. |
 | 311000229 `hub`, at 80c575f0 | A wait of 2.2 s | [A busy worker passes for a late helper.](#a-busy-worker-passes-for-a-late-helper) It is fixed. |
 | 320000105 `first`, at 04ad1a8d | A cell stood still for 10 s, though it lacked only one server | Its only listed standby was wiped at the end of an outage of the store, after an edit of the fleet. The primary then waited for the copy of an isolated server, while a new candidate caught up 25 times a second. It went on when that server returned. Not traced further, and open. |
+| 321000137 and 321000255 `third`, at 04ad1a8d | Waits of 2.1 and 2.3 s | Not traced |
+| 321000199 `models` and 321000616 `second` | Not home in 30 s | Not traced |
+| 321000268 and 321000471 `notices` | A cell showed no token | Not traced. It may be [the worker that is passed over](#a-worker-that-wants-over-half-of-the-cache). |
+| 321000639 `zones` | A server checked text that was long saved | Not traced. It is a rule of the bench, which [running ahead](../running-ahead.md#what-went-wrong) has broken before. |
+| 321000781 `zones` | No share for 2.1 s | Not traced |
 | 311000987 `sited`, at 80c575f0 | A record listed a server that lacked shown tokens | [A false alarm](stale-start-expires-in-doubt.md), which is mended |
 | 311000835 `first`, at 80c575f0 | Text expired early | [An ack was held, and a clock was fast.](held-ack-expires-early.md) It is fixed. |
 | 311000690 `notices`, at 80c575f0 | A cell showed no token | [A worker that wants over half of the cache is passed over.](#a-worker-that-wants-over-half-of-the-cache) It is open. |
