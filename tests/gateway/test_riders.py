@@ -246,6 +246,21 @@ async def test_idle_riders_are_let_go_unless_a_response_is_stored_and_then_only_
             await cy.responses.retrieve(cys.id)
 
 
+@in_loop
+async def test_a_rider_who_has_come_back_is_not_let_go_while_any_request_of_hers_is_under_way(monkeypatch):
+    monkeypatch.setattr(riders, "MOST_RIDERS", 1)
+    cells, served = for_riders([])
+    async with served as (cell, sdk):
+        cells.append(cell)
+        ada, bo = (sdk.with_options(api_key=name) for name in ("ada", "bo"))
+        await ada.chat.completions.create(**CHAT)
+        cell.stall_at = 2
+        async with await ada.chat.completions.create(**CHAT, stream=True):
+            await ada.models.list()
+            with pytest.raises(openai.RateLimitError, match="serving 1 riders"):
+                await bo.chat.completions.create(**CHAT)
+
+
 @pytest.mark.parametrize(("path", "status"), [("/health", 200), ("/v1/models", 401)])
 @in_loop
 async def test_a_stranger_keeps_no_connection(path, status):

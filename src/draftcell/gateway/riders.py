@@ -6,6 +6,7 @@ provider's keys and the revoked names as they are now. A token's claims are beli
 
 import asyncio
 import time
+from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import ExitStack, asynccontextmanager, contextmanager
 from dataclasses import dataclass
@@ -83,11 +84,15 @@ class Riders:
         self._wait_s = wait_s
         self._memory = memory
         self._riders: dict[str, GatewayRider] = {}
+        self._idle: OrderedDict[str, GatewayRider] = OrderedDict()  # those with no request, longest away first
         self._trusted_until: dict[str, float] = {}  # by token: a date, as its own expiry is
         self._checking = asyncio.Semaphore(MOST_CHECKS)
         self._unchecked = 0
         self._turnstile = Turnstile()
         self._signing_in: set[GatewayRider] = set()  # a move takes their phones along too
+
+    def count(self) -> int:
+        return len(self._riders)
 
     @asynccontextmanager
     async def signed_in(self, token: str) -> AsyncIterator[GatewayRider]:
@@ -98,11 +103,14 @@ class Riders:
             rider = await self._check(token)
         rider.use(token)
         rider.requests += 1
+        self._idle.pop(rider.name, None)
         try:
             yield rider
         finally:
             rider.requests -= 1
-            rider.seen_at = time.monotonic()
+            if not rider.requests:
+                rider.seen_at = time.monotonic()
+                self._idle[rider.name] = rider
 
     def pools(self) -> list[PhonePool]:
         return [rider.pool for rider in (*self._riders.values(), *self._signing_in)]
@@ -112,10 +120,14 @@ class Riders:
         while True:
             await asyncio.sleep(SWEEP_EVERY_S)
             self._trusted_until = {token: until for token, until in self._trusted_until.items() if until > time.time()}
-            needed = self._memory.phones()
-            for rider in self._idle():
-                if rider.client not in needed and time.monotonic() > rider.seen_at + IDLE_S:
-                    self._drop(rider)
+            self._drop_long_idle()
+
+    def _drop_long_idle(self) -> None:
+        for rider in list(self._idle.values()):
+            if time.monotonic() <= rider.seen_at + IDLE_S:
+                return
+            if not self._memory.needs(rider.client):
+                self._drop(rider)
 
     async def _check(self, token: str) -> GatewayRider:
         """On a new phone, since a forged token may have the name of a rider who is here.
@@ -160,21 +172,18 @@ class Riders:
         until = time.time() + TRUSTED_S
         self._trusted_until[token] = min(until, expires) if isinstance(expires, int | float) else until
 
-    def _idle(self) -> list[GatewayRider]:
-        return [rider for rider in self._riders.values() if not rider.requests]
-
     def _make_room(self) -> None:
         """The rider who has been away longest goes, with her stored responses."""
         if len(self._riders) < MOST_RIDERS:
             return
-        if not (idle := self._idle()):
+        if not self._idle:
             raise _busy(f"it is serving {MOST_RIDERS} riders")
-        rider = min(idle, key=lambda each: each.seen_at)
+        rider = next(iter(self._idle.values()))
         self._memory.forget_phone(rider.client)
         self._drop(rider)
 
     def _drop(self, rider: GatewayRider) -> None:
-        del self._riders[rider.name]
+        del self._riders[rider.name], self._idle[rider.name]
         rider.pool.close()
 
 

@@ -68,6 +68,10 @@ class MemoryEntry(NamedTuple):
     origins: frozenset[EntryOrigin]
     owned: tuple[str, ...] = ()  # the keys of other entries that are deleted with it
 
+    @property
+    def phones(self) -> set[Client]:
+        return {origin.phone for origin in self.origins}
+
     def lives(self, answers: Mapping[Client, Kept]) -> bool:
         age_s = time.monotonic() - self.at
         answered = (each for each in self.origins if each.phone in answers)
@@ -79,12 +83,15 @@ class ResponseMemory:
 
     def __init__(self) -> None:
         self.entries: OrderedDict[str, MemoryEntry] = OrderedDict()
+        self._keys_of: dict[Client, set[str]] = {}  # of the entries that have any text from that phone
         self._bytes = 0
 
     def keep(self, key: str, entry: MemoryEntry) -> None:
         if key in self.entries:  # a rider's ids follow from her session, which she may read twice
             self._forget(key)
         self.entries[key] = entry
+        for phone in entry.phones:
+            self._keys_of.setdefault(phone, set()).add(key)
         self._bytes += len(entry.data) + ENTRY_BYTES
         while self._bytes > MOST_BYTES:
             self._forget(next(iter(self.entries)))
@@ -97,13 +104,12 @@ class ResponseMemory:
             self._forget(each)
         return True
 
-    def phones(self) -> set[Client]:
-        return {origin.phone for entry in self.entries.values() for origin in entry.origins}
+    def needs(self, phone: Client) -> bool:
+        return phone in self._keys_of
 
     def forget_phone(self, phone: Client) -> None:
-        for key, entry in list(self.entries.items()):
-            if any(origin.phone is phone for origin in entry.origins):
-                self._forget(key)
+        for key in list(self._keys_of.get(phone, ())):
+            self._forget(key)
 
     async def keep_forgetting(self, holding_text: Callable[[], Iterable[Client]]) -> None:
         """The phones forget too, as they ask. While the cell is out of reach, its last answer counts.
@@ -126,7 +132,12 @@ class ResponseMemory:
                     self._forget(key)
 
     def _forget(self, key: str) -> None:
-        self._bytes -= len(self.entries.pop(key).data) + ENTRY_BYTES
+        entry = self.entries.pop(key)
+        self._bytes -= len(entry.data) + ENTRY_BYTES
+        for phone in entry.phones:
+            self._keys_of[phone].remove(key)
+            if not self._keys_of[phone]:
+                del self._keys_of[phone]
 
 
 class Conversation:
