@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
-import gc
 import signal
+import sys
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -21,16 +21,14 @@ from draftcell.gateway.pool import PhonePool
 from draftcell.gateway.riders import Riders
 from draftcell.models.load import for_many_users
 from draftcell.net.credentials import is_loopback
-from draftcell.net.process import prepare, stop_signal, tune_interpreter
+from draftcell.net.process import prepare, stop_signal
 from draftcell.net.tls import server_context
 from draftcell.protocol.limits import MAX_ADMITTED
 from draftcell.settings import Origin, TlsSettings
 
 PHONES = 256
 PHONES_WITH_REAL_DRAFTER = 2
-# A collection stops a full gateway for 50 ms however few objects are new, and for over a second if it looks at all.
-# So riders and their replies leave no cycles, and only the timed collection runs. See journal/station-gateway.md.
-COLLECT_AFTER_OBJECTS = 1_000_000  # more than the most riders have
+RIDERS_SWITCH_S = 0.0005  # between threads, since every request's body is read on another
 
 
 def _whole(kind: object, value: str) -> list[str]:
@@ -148,12 +146,12 @@ def gateway(
         )
         async with app.listening(host, port, tls) as bound:
             if riders:
-                tune_interpreter()
-                gc.set_threshold(COLLECT_AFTER_OBJECTS)
+                sys.setswitchinterval(RIDERS_SWITCH_S)
             url = f"http{'s' if tls else ''}://{host}:{bound}/v1"
             print(f"Serving {source.model} at {url}, {count} at a time", flush=True)
             waits = asyncio.create_task(stop.wait()), asyncio.create_task(_drain_when(drain, app, drain_s))
-            await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+            collecting = asyncio.create_task(app.collector.keep_collecting())
+            await asyncio.wait([*waits, collecting], return_when=asyncio.FIRST_COMPLETED)
 
     uvloop.run(run())
 

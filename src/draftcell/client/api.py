@@ -233,7 +233,7 @@ class Reply(Listener):
                 self._error = OtherTokenizerError(f"{other}, with that model's tokenizer", other.wording, other.servers)
             self._learn = None
         if self._error is not None:
-            raise self._error
+            raise self._error.copy()
 
     def cancel(self, error: ClientError | None = None) -> None:
         """Give up the seat, unless the reply has ended. A reader gets an error, never a reply that looks whole."""

@@ -1,6 +1,7 @@
 """The ways in which a reply can fail. Failovers and lost links are not among them."""
 
 from collections.abc import Sequence
+from typing import Self
 
 from draftcell.protocol.phone import OTHER_MODEL
 from draftcell.protocol.rules import code_in
@@ -9,6 +10,12 @@ from draftcell.protocol.wording import Wording
 
 class ClientError(Exception):
     """The reply will not go on. The tokens that it has shown are still final."""
+
+    def copy(self) -> Self:
+        """For an object that keeps an error to raise. Raising that one would make a cycle of both, with any text."""
+        other = type(self).__new__(type(self), *self.args)
+        vars(other).update(vars(self))
+        return other
 
 
 class DeniedError(ClientError):

@@ -42,6 +42,7 @@ from draftcell.gateway.bodies import (
     Shared,
     WantedReply,
 )
+from draftcell.gateway.collector import KEEP_ALIVE_S, Collector
 from draftcell.gateway.completions import Completion
 from draftcell.gateway.errors import REQUEST_ID, ApiError, bad_field, bad_key, from_client, from_objection
 from draftcell.gateway.events import stream
@@ -138,6 +139,7 @@ class Gateway:
         self._readers = BodyReader("short bodies"), BodyReader("long bodies")
         self._memory = ResponseMemory()
         self._riders = riders(self._memory) if riders else None
+        self.collector = Collector(self._readers, self._riders.count if self._riders else lambda: 0)
         self._metrics = Metrics(pool, ROUTES)
         self._rules = Rules()  # as a phone last heard them
         self._draining = False
@@ -173,7 +175,8 @@ class Gateway:
         if self._riders is not None:
             chores.append(asyncio.create_task(self._riders.keep_sweeping()))
         try:
-            async with listen(callers(runner, self._access.allows), host, port, tls) as bound:
+            serve = callers(runner, self._access.allows, keepalive_timeout=KEEP_ALIVE_S)
+            async with listen(serve, host, port, tls) as bound:
                 yield bound
         finally:
             for chore in chores:
@@ -194,6 +197,8 @@ class Gateway:
             response = await self._if_allowed(request, handler)
         except (ApiError, ClientError, web.HTTPClientError) as error:
             response = _api_error(request, error).response()
+        finally:
+            self.collector.watch(request)
         known = RIDER in request or self._access.has_key(request.headers.get(hdrs.AUTHORIZATION, ""))
         if self._riders is not None and not known:
             response.force_close()  # or a stranger who shows any token could keep a connection
@@ -361,11 +366,9 @@ class Gateway:
             self._check_open()
             return await answer(call)
         except (ApiError, ClientError, web.HTTPClientError) as cause:
-            error = _api_error(http, cause)
-            call.outcome = error.code
             if isinstance(cause, RefusedError):
                 call.refused_id = cause.id
-            return error.response()
+            return _failed(call, _api_error(http, cause))
         except Exception:
             call.outcome = "internal_error"
             raise
@@ -592,6 +595,12 @@ async def _unseal(conversation: Conversation, shared: Shared | None) -> Shared |
 async def _shared(client: Client, with_notice: bool = True) -> Shared:
     """A cell in doubt may hold its notice back, so only a request that uses it waits for it."""
     return Shared(await client.prefixes(), await client.notice(text=True) if with_notice else Notice())
+
+
+def _failed(call: MeteredRequest, error: ApiError) -> web.Response:
+    """A function of its own, since a frame that kept the error would be in a cycle with its traceback."""
+    call.outcome = error.code
+    return error.response()
 
 
 def _api_error(http: web.Request, error: ApiError | ClientError | web.HTTPClientError) -> ApiError:

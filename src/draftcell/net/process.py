@@ -36,7 +36,7 @@ def prepare() -> None:
 
 def tune_interpreter() -> None:
     """Call inside the loop, once the process has loaded all that it keeps."""
-    sys.setswitchinterval(0.0005)  # other threads are on the path of every ack, or of a gateway's every request
+    sys.setswitchinterval(0.0005)  # other threads are on the path of every ack
     gc.freeze()
     gc.set_threshold(20_000, 50, 100)
     asyncio.get_running_loop().call_later(COLLECT_EVERY_S, _collect)
