@@ -1,6 +1,6 @@
 # A full disk keeps expired text
 
-State: fixed while its cell is served; impossible while it is stopped or out of reach
+State: fixed, but for a stopped or cut-off cell on a file system that copies on write, or in a folder from before 0.5.0
 
 Found by: the author of [the start on a full disk](full-disk-cannot-start.md)
 
@@ -67,13 +67,55 @@ So a copy that `recover --without` gave up comes back at that moment, as it woul
 Such a server runs on [a converted copy in memory](full-disk-cannot-start.md), and the old files used to stay until there was room. They now go once the server has deleted a cell's files from that copy, and no cell there has a session left (`disk/in_memory.py`).
 I had held back because the conversion was never saved. But the cell has merged and saved what it gave, which is all that a saved conversion would have had. A conversion that found damage deletes nothing while the files that it set aside remain.
 
-## Why no fix is possible
+## Zeros in place
 
-Take a full disk whose cell is stopped, or whose primary it cannot reach. One file has an erased reply and a live one. In one history other disks have the live reply, and in the other they have been wiped.
-This server hears the same in both. It has no room to write the live reply anew, so it can only delete the file or keep it. Deleting it loses a saved token in the second history, and keeping it keeps erased text in the first.
-A folder from before 0.5.0 has all of its cells in the same files, so one stopped cell is enough.
-So it keeps the file, serves nothing that is erased, and makes `erase` fail. The promises [assume](../../docs/promises.md#what-is-assumed) that the operator makes room.
+All of that needs a cell that is served. I had argued that a stopped cell's full disk can only delete a file or keep it. A review saw two more choices, and the first is enough.
+
+| Option | Verdict |
+| --- | --- |
+| **Write zeros over the dead frames** | Built (`disk/overwrite.py`). It needs no room and no new format, since damage to one frame costs no other, and segments already delete so. |
+| Keep a file of spare room, and delete it for one compaction | Not built. Whatever filled the disk is probably still writing, and takes the room first. Up to 256 MiB of writes may wait ahead of the compaction, and the next erasure finds no spare. |
+| Punch holes | Not built. That frees only whole blocks, and a frame shares its blocks with others. The rest is written as zeros anyway. |
+| Write a sound frame of filler over a dead one | Not built. The log would stay whole, but a segment would not, since the manifest counts its frames. |
+
+**A full disk overwrites what its waiting compactions would delete.** A session stays if memory held it at the last purge, or if a segment has it and no waiting change removes it. A block of text stays if such a session uses it.
+The rest goes from the logs and segments, and so do the tails of failed writes, half-overwritten frames and files that no manifest lists. It also goes from the waiting writes, or each retry would write it again.
+Nothing is touched while a file is unread, damaged since the start, or not the one that the server wrote.
+
+No live byte is written, so a crash at any step loses no live session. Three things were easy to get wrong:
+
+- A later write could name a block that had been overwritten. So after a purge, each block is logged again when it is next used.
+- A start checks only the latest 24 MiB, and would have met an older hole while it served. So a segment's index is emptied first, which makes a start read the frames.
+- A reply that is spared by a late erasure leaves the table for one write. If it was the cell's only session, a full disk already took that for an empty copy, and deleted its files. It now counts as held.
+
+Files that were set aside also waited for the erasure to be saved, if it was the fleet's first. They now go once the server knows of it.
+
+Three real servers had 25 replies each of two riders. Two were then stopped and wiped, a program filled the third's disk and kept trying to write, and one rider was erased. The server was killed, the disk was freed, and all three were started. One run each:
+
+| The full disk | The erased text left its files | The other rider's replies that resumed |
+| --- | --- | --- |
+| tmpfs, without the fix | Not in 60 s | Not counted |
+| tmpfs | 0.5 s after the command began | 25 |
+| tmpfs, full since before the server started | 0.8 s | 25 |
+| tmpfs, all three servers up and full | 0.5 s | 25 |
+| ext4 | 0.5 s | 25 |
+| XFS | 0.6 s | 25 |
+| Btrfs | Not in 60 s, but once there was room | 25 |
+
+It has two costs. A server that restarts before it has room reports a damaged file, and its copy counts as damaged until it has caught up or led a recovery. And `erase` still exits with 1 until there is room, since the server has saved nothing of it.
+
+## What is left
+
+**A file system that copies on write** needs room even for zeros. Take one whose cell is stopped, or whose primary it cannot reach, and where one file has an erased reply and a live one. In one history other disks have the live reply, and in the other they have been wiped. The server hears the same in both.
+Deleting the file loses a saved token in the second history, and keeping it keeps erased text in the first. Spare room would make that rarer, but cannot end it: a snapshot keeps the freed blocks, or another program takes them.
+
+**A folder from before 0.5.0** that is full at its upgrade has no spare room either, and its text is in SQLite. Each page in SQLite's own log has a checksum that covers all before it. In a trial, zeros over the third of twenty rows lost that row and the 17 after it.
+The checksums could be written anew, but a crash half way would lose the same rows. Only a reader of our own for SQLite's files could do without them. That was not built for a format that two releases have replaced, so this case is not shown to be impossible.
+Such a folder has all of its cells in the same files, so one stopped cell keeps them.
+
+In both cases the server serves nothing that is erased, and makes `erase` fail. The promises [assume](../../docs/promises.md#what-is-assumed) that the operator makes room.
 
 ## The tests
 
-`test_expired_text_leaves_the_files` and those after it in `tests/disk/test_full_disk.py`, `tests/sim/test_surplus.py`, the last of `tests/sim/test_expiry_on_standbys.py`, and those of a full disk and a killed server in `tests/released/test_upgrade.py`.
+`tests/disk/test_overwriting.py` crashes at each step, and has random histories, of which 400 passed once. Each of 13 faults that were planted in the fix fails one of its tests.
+For the deletions, `test_expired_text_leaves_the_files` and those after it in `tests/disk/test_full_disk.py`, `tests/sim/test_surplus.py`, the last of `tests/sim/test_expiry_on_standbys.py`, and those of a full disk and a killed server in `tests/released/test_upgrade.py`.

@@ -91,6 +91,7 @@ class Compaction(NamedTuple):
     trim: bool = False  # the cell's older logs are deleted
     empties: bool = False  # its last session goes, so nothing that was written before is needed
     held: tuple[bytes, ...] = ()  # live sessions, whose latest stamps may not be on the disk yet
+    purges: bool = False  # any session that is not held or archived has to go, and no later entry uses an earlier block
 
 
 Totals = dict[int, tuple[int, int]]  # by stamp: how many sessions have it, and the sum of their checksums

@@ -37,12 +37,13 @@ def scratch(folder: Path, purpose: str) -> Iterator[Path]:
         shutil.rmtree(path, ignore_errors=True)
 
 
-def delete_set_aside(folder: Path, older_than_s: float, unread_s: float = inf) -> None:
+def delete_set_aside(folder: Path, older_than_s: float, unread_s: float = inf, erased: bool = False) -> None:
     """Each of a server's workers does this after it has set its own files aside, so another may get there first.
 
     Files from elsewhere may hold text that was erased before they came, so after any erasure they are not kept.
+    `erased` tells of one that the folder may have had no room to save.
     """
-    erased = (erasures := look(folder / ERASURES)) is not None and erasures.st_size > 0
+    erased |= (erasures := look(folder / ERASURES)) is not None and erasures.st_size > 0
     for aside in folder.glob(f"{PREFIX}*"):
         while os.path.lexists(aside):
             with suppress(FileNotFoundError):

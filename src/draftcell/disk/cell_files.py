@@ -13,6 +13,7 @@ import secrets
 import struct
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 
 import msgspec
@@ -25,6 +26,7 @@ from draftcell.disk.aside import set_aside
 from draftcell.disk.files import leads_to, look, sync
 from draftcell.disk.log import MANIFEST, Log
 from draftcell.disk.open_file import STEP_BYTES, OpenFile, new_file, sync_folder, syncing
+from draftcell.disk.overwrite import Entry, LogContents, Survivors
 from draftcell.disk.segment import Extent, Segment, drop_repeats
 from draftcell.disk.writer_process import Version, leave_note
 from draftcell.errors import UserError
@@ -164,17 +166,7 @@ class CellFiles:
     def tidy(self) -> None:
         """Delete what the last manifest leaves out."""
         if self.untidy:
-            holed = [segment for segment in self.segments if segment.extent.holes]
-            for segment in holed:
-                segment.zero_holes()
-            ours = {file.path for file in self._files()}
-            with syncing([segment.file for segment in holed]):
-                if paths := {*self._leftovers, *(file.path for file in self._dropped)} - ours:
-                    for path in paths:
-                        path.unlink(missing_ok=True)
-                    sync_folder(self.path)
-            for segment in holed:
-                segment.extent = segment.extent._replace(holes=())
+            self._delete(self._leftovers)
             self._unlinked += self._dropped
             self._leftovers, self._dropped, self._others, self.untidy = [], [], [], False
 
@@ -198,6 +190,30 @@ class CellFiles:
                 self._unlinked += segment.files
                 for file in segment.files:
                     file.path.unlink(missing_ok=True)
+
+    def overwrite(self, purge: Compaction, removed: set[bytes], waiting: list[Entry]) -> Survivors | None:
+        """Write zeros over what that compaction would delete (`disk.overwrite`). None if the files are not as written.
+
+        `removed` and `waiting` are of all the waiting writes up to that one.
+        """
+        for log in self._logs:
+            self._check_log(log)
+        if self.damage or not all(file.in_place() for file in self._files()):
+            return None
+        self.untidy, held = True, set(purge.held)
+        for log in self._logs:  # first, since the manifest of a write that failed would count on what is cut off next
+            log.settle()
+        for segment in self.segments:
+            segment.file.write([], min(segment.file.size, segment.extent.size))
+            segment.drop(removed, _mark(segment, purge.archive), held)
+        logs = [LogContents(log) for log in self._logs]
+        survivors = Survivors(held, self.segments, chain(waiting, *(log.entries.values() for log in logs)))
+        if self.damage or any(file.unread for file in self._files()):
+            return None
+        self._delete([path for path in self._leftovers if path.parent == self.path])  # but none that was taken back
+        for contents in logs:
+            contents.keep_only(survivors)
+        return survivors
 
     def for_writer(self, entries: list[bytes]) -> tuple[bytes, bytes] | None:
         """The frames, and a request for the writer process to append them. None if this write needs `commit`."""
@@ -330,6 +346,20 @@ class CellFiles:
             if segment.until > (mark := _mark(segment, change)):
                 kept[segment] = segment.write(removed, mark, added.get(segment, []), unsynced)
         return kept
+
+    def _delete(self, leftovers: list[Path]) -> None:
+        """Those, the files that were dropped, and what is in the segments' holes."""
+        holed = [segment for segment in self.segments if segment.extent.holes]
+        for segment in holed:
+            segment.zero_holes()
+        ours = {file.path for file in self._files()}
+        with syncing([segment.file for segment in holed]):
+            if paths := {*leftovers, *(file.path for file in self._dropped)} - ours:
+                for path in paths:
+                    path.unlink(missing_ok=True)
+                sync_folder(self.path)
+        for segment in holed:
+            segment.extent = segment.extent._replace(holes=())
 
     def _covering(self, since: int, until: int) -> Segment:
         for segment in self.segments:

@@ -19,6 +19,7 @@ from typing import NamedTuple
 
 from draftcell.disk.cell_files import NO_CHANGE, CellFiles
 from draftcell.disk.files import NO_ROOM
+from draftcell.disk.overwrite import Survivors, decoded
 from draftcell.disk.threads import watched
 from draftcell.errors import BrokenPromiseError, UserError
 from draftcell.ports import Compaction
@@ -26,6 +27,7 @@ from draftcell.ports import Compaction
 log = logging.getLogger(__name__)
 
 RETRY_EVERY_S = 0.25
+OVERWRITE_AGAIN_S = 5.0  # after a failure, as on a file system that copies on write
 RESCUE_TRIES = 8
 SLOW_S, WARN_EVERY_S = 0.3, 10.0
 MOST_QUEUED_BYTES = 256 << 20
@@ -68,6 +70,8 @@ class CellQueue:
         self._began: float | None = None  # the group that is under way
         self._with_writer = 0, b""  # how many writes, and their frames
         self._warn_at = 0.0
+        self._overwritten_for: Compaction | None = None
+        self._overwrite_at = -inf
         self._closing = threading.Event()
         self._turns: SimpleQueue[bool] = SimpleQueue()  # False ends the thread
         run = watched(self._loop, self._run)
@@ -198,13 +202,14 @@ class CellQueue:
             if self.lacks_room:
                 with self.changing, suppress(OSError):
                     self._delete_ahead()
+                    self._overwrite_ahead()
             if not self.problem:
                 log.error("cannot write to %s (%s): nothing more is saved here until it works", self.files.path, error)
             self.problem = f"cannot write to the data folder: {error}"
             return False
         if self.problem:
             log.warning("writing to %s works again", self.files.path)
-            self.problem, self.lacks_room = "", False
+            self.problem, self.lacks_room, self._overwritten_for = "", False, None
         return True
 
     def _delete_ahead(self) -> None:
@@ -219,6 +224,25 @@ class CellQueue:
             self.files.abandon()
         elif compactions := [write.compaction for write in waiting if write.compaction]:
             self.files.drop_expired(compactions[-1])
+
+    def _overwrite_ahead(self) -> None:
+        """Take what the last waiting purge would delete out of the files, and out of the writes before it."""
+        waiting, now = list(self._waiting.copy()), time.monotonic()
+        while waiting and not (waiting[-1].compaction and waiting[-1].compaction.purges):
+            waiting.pop()
+        purge = waiting[-1].compaction if waiting else None
+        if purge is None or purge is self._overwritten_for or self.files.unread or now < self._overwrite_at:
+            return
+        self._overwrite_at = now + OVERWRITE_AGAIN_S
+        removed = {session for write in waiting if write.compaction for session in write.compaction.archive.removed}
+        entries = {entry: decoded(entry) for write in waiting for entry in write.entries}
+        survivors = self.files.overwrite(purge, removed, list(entries.values()))
+        if survivors is None:
+            return
+        for at, write in enumerate(waiting[:-1]):  # or each try would write that text again, as far as it fits
+            kept = [entry for entry in write.entries if survivors.need(entries[entry])]
+            self._waiting[at] = write._replace(entries=kept, compaction=_adding_only(write.compaction, survivors))
+        self._overwritten_for, self._overwrite_at = purge, -inf
 
     def _commit_all(self) -> None:
         self._mend()
@@ -243,3 +267,10 @@ class CellQueue:
             log.error("%s: something deleted, moved or replaced its files, so they were written again", self.files.path)
             if not self.files.in_place():
                 raise OSError("its files keep being disturbed")
+
+
+def _adding_only(compaction: Compaction | None, survivors: Survivors) -> Compaction | None:
+    if compaction is None:
+        return None
+    added = [piece for piece in compaction.archive.added if piece.session in survivors.sessions]
+    return compaction._replace(archive=compaction.archive._replace(added=added))

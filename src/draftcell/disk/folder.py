@@ -66,6 +66,7 @@ class DataFolder:
         self.path = path
         self.in_memory: Callable[[int], list[bytes]] = lambda cell: []  # entries that could begin a cell's log anew
         self.keep_stamp: Callable[[], object] = lambda: None  # writes the folder's stamp if it is gone; on any thread
+        self.knows_erasures: Callable[[], bool] = lambda: False  # saved or not; on any thread
         self.unread = False
         self._restart = restart
         self._loop = asyncio.get_running_loop()
@@ -224,7 +225,7 @@ class DataFolder:
                 ready = all(each.wait(RETRY_EVERY_S) for each in tidy.values())
                 for queue in tidy:
                     queue.files.sweep()
-                delete_set_aside(self.path, *ages_s)
+                delete_set_aside(self.path, *ages_s, self.knows_erasures())
                 self.unread = any((self.path / UNREAD).glob("*"))
             except OSError as error:
                 log.warning("cannot delete expired files from %s: %s", self.path, error)
@@ -237,7 +238,7 @@ class DataFolder:
     def _await_room(self, retention_s: int) -> None:
         while not self._closing.wait(LOOK_FOR_ROOM_EVERY_S):
             with suppress(OSError):
-                delete_set_aside(self.path, retention_s, retention_s)
+                delete_set_aside(self.path, retention_s, retention_s, self.knows_erasures())
             if not is_full(self.path):
                 self._room.set()
                 return

@@ -1,5 +1,7 @@
 """One log of a cell: a file of frames, each a kind and a body, and then zeros."""
 
+import threading
+from collections.abc import Iterator
 from itertools import chain
 from zlib import crc32
 
@@ -17,6 +19,7 @@ class Log:
         self.file = file
         self.number = int(file.path.name.split("-")[1])
         self._written = 0, 0  # how many bytes, and their CRC
+        self._zeroing = threading.Lock()  # so that a check does not take that for damage
 
     @property
     def end(self) -> int:
@@ -47,9 +50,34 @@ class Log:
         end, crc = self._written
         self._written = end + len(data), crc32(data, crc)
 
+    def scan(self) -> Iterator[tuple[int, int, bytes | None]]:
+        """What `frames.scan` gives for the writes that are done."""
+        return frames.scan(self.file.read(0, self.end), self.file.salt)
+
+    def settle(self) -> None:
+        """Sync the writes that are done, and cut off what a failed one has left."""
+        if self.file.read(self.end, max(self.file.size - self.end, 0)).strip(b"\0"):
+            self.file.write_unsynced([], self.end)
+        self.file.sync()
+
+    def zero(self, holes: list[tuple[int, int]]) -> None:
+        """Overwrite those places and sizes, and sync. The last byte stays, so that a start finds the same end."""
+        zeros = [(place, bytes(min(size, self.end - 1 - place))) for place, size in holes]
+        with self._zeroing:
+            try:
+                self.file.write_unsynced(zeros)
+            finally:
+                self._written = self.end, self._crc(self.end)
+        self.file.sync()
+
     def is_sound(self) -> bool:
         """Any thread may ask, at any time."""
-        (end, crc), found = self._written, 0
+        with self._zeroing:
+            end, crc = self._written
+            return self._crc(end) == crc
+
+    def _crc(self, end: int) -> int:
+        found = 0
         for place in range(0, end, STEP_BYTES):
             found = crc32(self.file.read(place, min(STEP_BYTES, end - place)), found)
-        return found == crc
+        return found

@@ -5,7 +5,7 @@ Frames are only added, and overwritten with zeros when they are deleted. Each ho
 
 import os
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import suppress
 from functools import cache
 from typing import NamedTuple
@@ -114,18 +114,14 @@ class Segment:
 
         The sessions that were last touched before `mark` are removed too. The files that it writes join `unsynced`.
         """
-        suspects, seconds = index.with_keys(self.rows, list({*map(index.key, removed)})), self.rows["second"]
-        if mark > self.since:
-            suspects = list({*suspects, *self.rows[(seconds != BLOCK) & (seconds < mark - self.since)].tolist()})
-        gone = [(row, each) for row, each in self.stored(suspects) if each.session in removed or each.touched < mark]
-        data, rows, dead = self._changes(gone, added)
+        data, rows, dead = self._changes(self._going(removed, mark), added)
         size, _, index_size, index_crc, holes = self.extent
         if data or self.file.size != size:
             self.file.write_unsynced([(size, data)], size + len(data))
             unsynced.append(self.file)
         if not (rows or dead) and (index_size or not len(self.rows)):
             return self.rows, self.extent
-        news = index.as_array([*rows, *((row[0], 0, 0, 0, 0) for row in dead)]).tobytes()
+        news = _index_news(rows, dead)
         after = index.merged(self.rows.tobytes() + news)
         news = news if index_size else after.tobytes()
         self._index = self._index or OpenFile(self._index_path, os.O_CREAT)
@@ -134,11 +130,29 @@ class Segment:
         holes += _joined((row[0] % PLACES, row[1]) for row in dead)
         return after, Extent(size + len(data), len(after), index_size + len(news), crc32(news, index_crc), holes)
 
+    def drop(self, removed: set[bytes], mark: int, held: Container[bytes]) -> None:
+        """Make holes of what `write` would remove, except the `held` sessions. The next write makes a new index."""
+        gone = [(row, piece) for row, piece in self._going(removed, mark) if piece.session not in held]
+        _, rows, dead = self._changes(gone, [])
+        if dead and not self.damaged:
+            if self._index is not None:  # so that a start reads the frames, and does not count on the old rows
+                self._index.write([], 0)
+            self.rows = index.merged(self.rows.tobytes() + _index_news(rows, dead))
+            holes = self.extent.holes + _joined((row[0] % PLACES, row[1]) for row in dead)
+            self.extent = Extent(self.extent.size, len(self.rows), holes=holes)
+
     def zero_holes(self) -> None:
         """They stay in the extent until the caller has synced the file."""
-        zeros, holes = bytes(STEP_BYTES), self.extent.holes
-        steps = ((at, place + size) for place, size in holes for at in range(place, place + size, STEP_BYTES))
+        zeros = bytes(STEP_BYTES)
+        holes = [(place, min(place + size, self.file.size)) for place, size in self.extent.holes]  # it may be cut short
+        steps = ((at, end) for place, end in holes for at in range(place, end, STEP_BYTES))
         self.file.write_unsynced([(at, zeros[: end - at]) for at, end in steps])
+
+    def _going(self, removed: set[bytes], mark: int) -> list[tuple[Row, Piece]]:
+        suspects, seconds = index.with_keys(self.rows, list({*map(index.key, removed)})), self.rows["second"]
+        if mark > self.since:
+            suspects = list({*suspects, *self.rows[(seconds != BLOCK) & (seconds < mark - self.since)].tolist()})
+        return [(row, each) for row, each in self.stored(suspects) if each.session in removed or each.touched < mark]
 
     def _changes(self, gone: list[tuple[Row, Piece]], added: list[Piece]) -> tuple[bytes, list[Row], list[Row]]:
         """The frames to append, the rows that are new or changed, and those to delete."""
@@ -218,6 +232,10 @@ def drop_repeats(segments: list[Segment]) -> None:
     for segment in segments:
         if segment.extent.frames != len(segment.rows):
             segment.rebuild(segment.extent.size)
+
+
+def _index_news(rows: list[Row], dead: list[Row]) -> bytes:
+    return index.as_array([*rows, *((row[0], 0, 0, 0, 0) for row in dead)]).tobytes()
 
 
 def _joined(parts: Iterable[Hole]) -> tuple[Hole, ...]:

@@ -88,6 +88,7 @@ class SessionLog:
             self.in_step_dated = self.record.dated
         self._had_text = bool(self.table)  # since the files were last left with none
         self._standing, self._purged_marks = self._standing_now(), self.table.marks
+        self._compacted_marks = self.table.marks  # those of the last purge that the disk was given
         self._log_second = lines.second_of(self.table.clock)  # when the log began
         if not intact:  # it is an old disk, and the next log leaves the damage behind
             self.whole, self._purge = False, True
@@ -122,11 +123,12 @@ class SessionLog:
 
     def save(self, pieces: list[Piece]) -> int:
         """Write pieces that the table already holds. They are on disk once `synced` reaches the number returned."""
-        if risen := self.table.marks is not self._purged_marks:
+        if self.table.marks is not self._purged_marks:
             self._purge, self._purged_marks = True, self.table.marks
         self._log_second = min(self._log_second, second := lines.second_of(self.table.clock))
         if second > self._log_second + lines.span_s(self.retention_s) + LIVE_S and self._had_text:
             self._purge = True  # a full disk deletes whole files, so none may mix sessions that expire far apart
+        risen = self.table.marks is not self._compacted_marks
         stalled = risen and self._had_text and self.stalled_s(self._clock.time()) > STALLED_S  # it can still delete
         if stalled or (not self._compactions and self._compaction_due()):
             self._compact(pieces)
@@ -175,7 +177,7 @@ class SessionLog:
         """
         gone, self._purge = self.table.erase(names), True
         self.table.take_out(later)
-        self._compact([], erased=[*gone, *later])
+        self._compact([], erased=gone, later=later)
         if later:
             self.table.put_back(later)
             self.save([session.piece(0) for session in later])
@@ -319,8 +321,14 @@ class SessionLog:
         grown = self._writes_since >= COMPACT_EVERY_ENTRIES or self._bytes_since >= COMPACT_AT_BYTES
         return self._purge or grown
 
-    def _compact(self, pieces: list[Piece], erased: Iterable[Session] = (), clear: bool = False) -> None:
+    def _compact(
+        self, pieces: list[Piece], erased: Iterable[Session] = (), later: Sequence[Session] = (), clear: bool = False
+    ) -> None:
+        """The `later` sessions are out of the table for this write alone, so they still count as held."""
         table = self.table
+        if purges := self._purge or self._scrub:
+            self._compacted_marks = table.marks
+            self._logged_texts = {}  # a full disk overwrites the blocks that no live session uses
         room_bytes, self._writes_since, self._bytes_since = COMPACT_AT_BYTES + self._bytes_since, 0, 0
         long = self._log_bytes > max(SHORTEST_LOG_BYTES, LOG_GROWTH * self._rewritten_bytes)
         if rotate := (long or self._purge) and self._to_rewrite is None:
@@ -329,7 +337,7 @@ class SessionLog:
             self._scrub, self._purge = self._purge, False
             self._log_bytes, self._rewritten_bytes, self._log_second = 0, 0, lines.second_of(table.clock)
         resting, room_bytes = self._archive_resting(room_bytes)
-        gone = [session.id for session in (*erased, *resting)]
+        gone = [session.id for session in (*erased, *later, *resting)]
         for session_id in gone:
             self._logged.pop(session_id, None)
         rewritten = self._rewrite(min(room_bytes, COMPACT_AT_BYTES))
@@ -338,10 +346,11 @@ class SessionLog:
         if trim:
             self._to_rewrite, self._scrub = None, False
         rewriting = self._purge or self._to_rewrite is not None
-        if empties := rotate and trim and self._had_text and not table:
+        if empties := rotate and trim and self._had_text and not (table or later):
             self._had_text = False
         change = table.archive.take_change(self.retention_s, clear)
-        compaction = Compaction(change, rotate, trim, empties, tuple(table.sessions))
+        held = (*table.sessions, *(session.id for session in later))
+        compaction = Compaction(change, rotate, trim, empties, held, purges)
         logged = self._encode([*rewritten, *pieces], gone, rewriting)
         self._compactions += 1
         self._begin_write()

@@ -199,6 +199,7 @@ def start_node(
         mend_candidates(launch.data, former)
 
     disk.keep_stamp = keep_small_files
+    disk.knows_erasures = lambda: bool(node.erasures)
     disk.in_memory = lambda cell: node.copies[cell].remnant()
     stack.callback((keeping_up := KeepingUp(node, obey)).start().cancel)
     dates = DateCheck(node, security.credentials, keeping_up.dated)
