@@ -13,7 +13,7 @@ import pytest
 import uvloop
 from client.stub_cell import in_loop
 from gateway.test_gateway import REPLY, serving, text_of
-from heap import holders
+from heap import holders, outside_the_package
 
 from draftcell.client import Client
 from draftcell.gateway import app, collector, readers, riders
@@ -262,3 +262,14 @@ async def test_a_crowded_gateway_collects_in_full_if_an_ended_request_is_left_in
                     await asyncio.sleep(0.01)
             collect_for(300, chosen, time.monotonic())
             assert len(old_cycles) == (0 if leaks else 1)
+
+
+@in_loop
+async def test_the_phone_of_a_rider_who_is_let_go_has_no_text_for_a_cycle_to_keep(monkeypatch):
+    """A round of enquiries that times out can leave its phones in one, with no request to show it."""
+    async with station(monkeypatch) as at:
+        await ends(at, "responses", BODIES["responses"])
+        (hers,) = at.phones
+        assert holders(hers, PROMPT, REPLY, beyond=outside_the_package)
+        assert await at.status("responses", OTHER, "bo") == 200
+        assert holders(hers, PROMPT, REPLY, beyond=outside_the_package) == []

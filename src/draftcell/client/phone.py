@@ -207,10 +207,13 @@ class Phone:
             self.links.need(not session.over)
 
     def close(self) -> None:
-        """It leaves no cycle, so that a gateway's phones are freed with no collection, which would stop all others."""
+        """It leaves no cycle, so that a gateway's phones are freed with no collection, which would stop all others.
+
+        It drops its text too, since it will hear of no erasure, and an error's traceback may still hold it.
+        """
         self.cancel()
         self.links.close()
-        self._latest = None
+        self._latest, self.quoter.earlier = None, []
         self.told, self.astray = lambda kept: None, lambda: None
 
     def vanish(self) -> None:
