@@ -7,7 +7,8 @@ successor, of a reply that had finished while it was a standby and had the time 
 
 It knows an erasure's age if that has a lease whose every reading was answered, and no process has found it on its disk.
 
-No clock may have jumped, and the two moments must be further apart than the servers' allowances for their clocks.
+No clock may have jumped, no date may be wrong, and the two moments must be further apart than the servers' allowances
+for their clocks.
 """
 
 from dataclasses import dataclass, field
@@ -69,6 +70,8 @@ class LaterReplies:
     def _provably_later(self, session: bytes, passed_on: int) -> bool:
         trial = self._trial
         if any(row["event"] == "fault" and row["kind"] == "clock_jump" for row in trial.rows):
+            return False
+        if any(machine.date_error_s for machine in trial.machines.values()):
             return False
         age_s = (trial.world.now - self._courses[session].asked_at) / PASSED_PART**passed_on
         erasures = list(trial.erasures.of(session))
