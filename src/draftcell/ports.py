@@ -181,6 +181,7 @@ class ErasureWrite(NamedTuple):
     packed: bytes
     old_sums: bytes | None
     sums: bytes
+    ages_s: tuple[tuple[bytes, float], ...] = ()  # at least, of some of those. The store counts on from there.
 
 
 class Records(Protocol):

@@ -1,5 +1,6 @@
 """A session's age is never understated, whichever process works it out and whatever the clocks have done."""
 
+import re
 from dataclasses import dataclass
 from math import inf
 
@@ -7,8 +8,10 @@ import pytest
 from folders import piece
 from msgspec.structs import replace
 
+from draftcell.protocol.admin import ERASURE_ID
 from draftcell.protocol.peer import UNKNOWN_BIRTH
 from draftcell.sessions.births import KnownBirths
+from draftcell.sessions.erasures import Erasures, date_of, new_id, owner
 from draftcell.sessions.table import Table
 
 
@@ -37,11 +40,16 @@ def let_pass(seconds, *clocks):
 
 
 def tell(teller, asker):
-    asker.hear(teller.after(0)[0], asker.now())
+    asker.hear(teller.after(0, asker.now())[0], asker.now())
 
 
-def test_an_age_is_known_after_its_opener_and_the_first_to_hear_have_gone():
-    clocks = Clocks(5.0), Clocks(7000.0, date_s=5.0), Clocks(90.0, date_s=2e9)
+@pytest.mark.parametrize(
+    ("dates", "age_s"),
+    [((1e9, 1e9, 1e9), 60), ((2e9, 1e9, 5.0), 60), ((1e9, 1e9, 1e9 + 500), 560)],
+    ids=["dates agree", "each hearer is behind", "the teller may have been frozen"],
+)
+def test_an_age_is_known_after_its_opener_and_the_first_to_hear_have_gone(dates, age_s):
+    clocks = Clocks(5.0, dates[0]), Clocks(7000.0, dates[1]), Clocks(90.0, dates[2])
     opener, second, third = map(KnownBirths, clocks)
     birth = opener.birth()
     assert second.age_s(birth) == second.age_s(UNKNOWN_BIRTH) == inf
@@ -49,14 +57,14 @@ def test_an_age_is_known_after_its_opener_and_the_first_to_hear_have_gone():
     tell(opener, second)
     let_pass(30, *clocks)
     tell(second, third)
-    assert third.age_s(birth) == pytest.approx(60, abs=0.2)
+    assert third.age_s(birth) == pytest.approx(age_s, abs=0.2)
 
 
 def test_an_answer_that_lay_in_a_socket_makes_no_session_younger():
     clocks = Clocks(5.0), Clocks(100.0)
     opener, asker = map(KnownBirths, clocks)
     birth, asked = opener.birth(9.0), asker.now()
-    answer, _ = opener.after(0)
+    answer, _ = opener.after(0, asked)
     let_pass(60, *clocks)
     asker.hear(answer, asked)
     assert asker.age_s(birth) == pytest.approx(69, abs=0.2)
@@ -95,6 +103,31 @@ def test_a_machines_sleep_counts():
 def test_a_new_process_knows_an_age_only_if_its_machine_has_run_ever_since(later, age_s):
     birth = KnownBirths(Clocks(50.0, boot_name="first")).birth()
     assert KnownBirths(later).age_s(birth) == pytest.approx(age_s, abs=0.2)
+
+
+@pytest.mark.parametrize("put_right", [False, True])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_freeze_spares_no_earlier_session_although_the_server_restarts_as_it_wakes(restarts, put_right):
+    clocks = Clocks(50.0, boot_name="first")
+    births = KnownBirths(clocks)
+    earlier = replace(piece(1), born=births.birth())
+    let_pass(3, clocks)
+    erasure = owner("phone") + new_id(clocks.date() + 1, 0)  # a second into a freeze of a minute
+    clocks.date_s += 60 * put_right
+    if restarts:
+        births = KnownBirths(clocks)
+    later = replace(piece(2), born=births.birth()) if put_right else None
+    let_pass(5, clocks)
+    (erasures := Erasures(erasure)).note_ages({erasure: 64.0}, clocks.time())
+    assert not births.spare(erasures, earlier.head, earlier)
+    assert later is None or births.spare(erasures, later.head, later)
+
+
+@pytest.mark.parametrize("date", [1.8e9, 1.8e9 + 0.01, 4.2e9])
+@pytest.mark.parametrize("drawn", [0, 2**63 - 1])
+def test_an_id_holds_its_date_rounded_up(date, drawn):
+    erasure_id = new_id(date, drawn)
+    assert re.match(ERASURE_ID, erasure_id.hex()) and date <= date_of(owner("phone") + erasure_id) < date + 0.1
 
 
 @pytest.mark.parametrize("boot", ["", "named"])

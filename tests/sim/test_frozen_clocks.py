@@ -3,28 +3,32 @@
 import pytest
 from sim.test_erasures_spread import put
 from sim.test_expiry_by_line import QUIET, holders
-from sim.test_later_replies import EARLIER, ERASURE, reply
-from simulated import running
+from sim.test_later_replies import EARLIER, ERASURE, LATER, reply, stamped
+from simulated import Probe, running
 
 from draftcell.protocol import phone as wire
 
 PAUSED_S = 60
 
 
-def erased_in_a_pause(sim, machines, stopped="both"):
+def erased_in_a_pause(sim, machines, stopped="both", erasure=ERASURE, paused_s=PAUSED_S):
     """Returns what wakes those machines, and when the erasure was made."""
     wake = sim.faults.inject_into("pause", machines)
     sim.run_for(1)
-    put(sim.store, ERASURE)
-    sim.store.leases[ERASURE] = erased_at = sim.world.now
-    sim.run_for(PAUSED_S - 1)
+    put(sim.store, erasure)
+    sim.store.leases[erasure] = erased_at = sim.world.now
+    sim.run_for(paused_s - 1)
     for machine in machines:
         if stopped != "neither":
-            machine.process.jump(-PAUSED_S)
+            machine.process.jump(-paused_s)
         if stopped == "both":
-            for process in machine.process, *machine.process.children:
-                process.date_error_s -= PAUSED_S
+            put_date_on(machine, -paused_s)
     return wake, erased_at
+
+
+def put_date_on(machine, seconds):
+    for process in machine.process, *machine.process.children:
+        process.date_error_s += seconds
 
 
 def with_an_earlier_reply(**keys):
@@ -33,8 +37,8 @@ def with_an_earlier_reply(**keys):
     return sim
 
 
-def assert_erased(sim):
-    sim.run_until(lambda: all(ERASURE in each.node.erasures for each in sim.machines.values()), 30, "the erasure")
+def assert_erased(sim, erasure=ERASURE):
+    sim.run_until(lambda: all(erasure in each.node.erasures for each in sim.machines.values()), 30, "the erasure")
     sim.run_for(15)
     assert holders(sim, EARLIER) == []
 
@@ -63,13 +67,80 @@ def test_frozen_servers_that_cannot_read_the_store_do_not_go_by_anothers_age_eit
     assert_erased(sim)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="frozen-machine-spares-erased-text.md")
-def test_an_erasure_takes_an_earlier_reply_although_the_freeze_came_late_in_an_outage_of_the_store():
+@pytest.mark.parametrize("paused_s", [12, PAUSED_S])
+@pytest.mark.parametrize("ahead_s", [-3600, 0, 30, 3600])
+def test_a_date_that_was_wrong_before_the_freeze_spares_no_earlier_reply(ahead_s, paused_s):
     sim = running(QUIET, for_s=4)
+    for machine in sim.machines.values():
+        put_date_on(machine, ahead_s)
+    sim.watch.erased.add(reply(sim, wire.Ask(1, EARLIER)).all(wire.Admit)[0].session)
+    erasure = stamped(sim, after_s=1)
+    wake, _ = erased_in_a_pause(sim, list(sim.machines.values()), erasure=erasure, paused_s=paused_s)
+    wake()
+    assert_erased(sim, erasure)
+
+
+def late_in_an_outage(*riders, servers=3, ahead_s=0):
+    """No server has read the store for so long that an erasure's age cannot give a freeze away."""
+    sim = running(*riders or [QUIET], servers=servers, for_s=4)
+    for machine in sim.machines.values():
+        put_date_on(machine, ahead_s)
     heal = sim.store.cut_off(None)
     sim.run_for(2 * PAUSED_S)
     sim.watch.erased.add(reply(sim, wire.Ask(1, EARLIER)).all(wire.Admit)[0].session)
-    wake, _ = erased_in_a_pause(sim, list(sim.machines.values()))
+    return sim, heal, stamped(sim, after_s=1)
+
+
+DATE_HIDES_IT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="frozen-machine-spares-erased-text.md")
+
+
+@pytest.mark.parametrize("ahead_s", [0, pytest.param(PAUSED_S, marks=DATE_HIDES_IT)])
+def test_an_erasure_takes_an_earlier_reply_although_the_freeze_came_late_in_an_outage_of_the_store(ahead_s):
+    sim, heal, erasure = late_in_an_outage(ahead_s=ahead_s)
+    wake, _ = erased_in_a_pause(sim, list(sim.machines.values()), erasure=erasure)
     heal()
     wake()
-    assert_erased(sim)
+    assert_erased(sim, erasure)
+
+
+@pytest.mark.parametrize("put_right", [False, True])
+def test_a_reply_from_after_the_thaw_is_spared_whether_or_not_the_date_has_been_put_right(put_right):
+    sim, heal, erasure = late_in_an_outage()
+    wake, _ = erased_in_a_pause(sim, list(sim.machines.values()), erasure=erasure)
+    wake()
+    for machine in sim.machines.values():
+        put_date_on(machine, PAUSED_S if put_right else 0)
+    sim.run_for(5)
+    sim.watch.erased.add(reply(sim, wire.Ask(1, LATER)).all(wire.Admit)[0].session)
+    heal()
+    assert_erased(sim, erasure)
+    assert len(holders(sim, LATER)) == 3
+
+
+@pytest.mark.parametrize("restarted", ["s0", "s1"])
+def test_a_server_that_starts_after_the_thaw_is_not_misled_by_those_that_were_frozen(restarted):
+    sim = with_an_earlier_reply()
+    erasure = stamped(sim, after_s=1)
+    wake, _ = erased_in_a_pause(sim, list(sim.machines.values()), erasure=erasure)
+    heal = sim.store.cut_off(None)
+    for name in sim.machines.keys() - {restarted}:  # so it is the first to hear
+        sim.store.cut_off(name)
+    wake()
+    sim.faults.inject("kill", sim.machines[restarted])()  # with the right date
+    sim.run_for(10)
+    heal()
+    assert_erased(sim, erasure)
+
+
+def test_a_reply_that_moves_out_of_a_cell_which_was_frozen_is_no_younger_for_it():
+    sim, heal, erasure = late_in_an_outage(QUIET, QUIET | {"cell": 1}, servers=4)
+    wake, _ = erased_in_a_pause(sim, list(sim.machines.values()), erasure=erasure)
+    wake()
+    put_date_on(sim.primary(1), PAUSED_S)
+    sim.run_for(5)
+    (probe := Probe(sim, cell=1)).resume(EARLIER, 0, from_cell=0)
+    probe.finish()
+    heal()
+    assert_erased(sim, erasure)
+    name = wire.session_id("probe", EARLIER)
+    assert not any(each.node.copies[1].table.get(name) for each in sim.machines.values())

@@ -11,10 +11,15 @@ from simulated import LONG, Probe, running, stored, target
 from draftcell.cell.cell import Cell
 from draftcell.lab.sim.records import RecordClient
 from draftcell.protocol import phone as wire
-from draftcell.sessions.erasures import Erasures, owner, unpack
+from draftcell.sessions.erasures import Erasures, new_id, owner, unpack
 
 ERASURE = owner("probe") + bytes(8)
 EARLIER, LATER = wire.Request("Where is my bag?", 1, 5), wire.Request("Where is the exit?", 2, 5)
+
+
+def stamped(sim, after_s=0.0):
+    """An erasure whose id holds its date, as the command's do. `ERASURE` has none, like those of 0.6.0."""
+    return owner("probe") + new_id(sim.world.date() + after_s, 0)
 
 
 def reply(sim, ask):
@@ -256,11 +261,10 @@ def test_a_later_reply_is_spared_whole_although_its_successor_had_missed_a_write
     assert stored(sim, LONG)[: len(probe.tokens())] == probe.tokens()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
 def test_a_successor_that_hears_of_the_erasure_only_later_spares_the_reply_too():
-    """It has read the store since the erasure, which was not there. So it cannot tell this from a freeze."""
+    """It has read the store since the erasure, which was not there. Only the date tells this from a freeze."""
     sim = running(QUIET, servers=4, for_s=4)
-    heal, erased_at = sim.store.cut_off(None), sim.world.now
+    heal, erased_at, erasure = sim.store.cut_off(None), sim.world.now, stamped(sim)
     sim.run_for(10)
     sim.watch.erased.add((first := Probe(sim)).ask(LONG))
     sim.run_for(2)
@@ -269,9 +273,52 @@ def test_a_successor_that_hears_of_the_erasure_only_later_spares_the_reply_too()
     sim.run_until(lambda: sim.record(0).epoch > 1 and sim.serving(), 5, "a successor")
     Probe(sim).resume(LONG, len(first.tokens()))
     sim.run_for(1)
-    sim.call(sim.primary(), lambda: sim.primary().node.records.take(ERASURE, {ERASURE: sim.world.now - erased_at}))
+    sim.call(sim.primary(), lambda: sim.primary().node.records.take(erasure, {erasure: sim.world.now - erased_at}))
     sim.run_for(2)
-    assert (stored(sim, LONG) or [])[: len(first.tokens())] == first.tokens()
+    assert stored(sim, LONG)[: len(first.tokens())] == first.tokens()
+
+
+@pytest.mark.parametrize("teller", ["the site", "the store"])
+@pytest.mark.parametrize("untimed_s", [0, 6])
+def test_an_erasure_from_a_cut_off_site_spares_a_later_reply_in_a_cell_that_read_the_store_meanwhile(untimed_s, teller):
+    stations = [{"server": 0, "site_disk": True}]
+    sim = running(QUIET, QUIET | {"cell": 1}, servers=4, for_s=4, stations=stations)
+    site, inside, erasure = sim.machines["s0"], {"s0", "s0-disk"}, stamped(sim)
+    heal = sim.faults.inject_into("backhaul_cut", [site])
+    sim.run_for(untimed_s)  # the command waits for the store and for the other servers
+    sim.call(site, lambda: site.node.records.take(erasure, {erasure: 0.0}))
+    sim.run_for(20)
+    sim.watch.erased.add(name := (probe := Probe(sim, cell=1)).ask(LATER))
+    probe.finish()
+    sim.run_for(5)
+    if teller == "the site":
+        for each in sorted(inside):
+            sim.faults.cut_from_records(sim.machines[each])
+    else:
+        sim.faults.cut([(one, other) for one in sorted(inside) for other in sorted(sim.machines.keys() - inside)])
+    heal()
+    sim.run_for(20)
+    primary = sim.primary(1).node
+    assert erasure in primary.erasures and primary.copies[1].table.get(name) is not None
+
+
+DATE_IS_BEHIND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="erasure-takes-later-replies.md")
+
+
+@pytest.mark.parametrize("ahead_s", [3600, 0, -15, pytest.param(-3600, marks=DATE_IS_BEHIND)])
+def test_a_later_reply_is_spared_and_an_earlier_one_is_not_although_the_dates_are_wrong(ahead_s):
+    sim = running(QUIET, servers=4, for_s=4)
+    for machine in sim.machines.values():
+        machine.process.date_error_s = ahead_s
+    heal = sim.store.cut_off(None)
+    sim.watch.erased.add(reply(sim, wire.Ask(1, EARLIER)).all(wire.Admit)[0].session)
+    put(sim.store, erasure := stamped(sim))
+    sim.store.leases[erasure] = sim.world.now
+    sim.run_for(20)
+    sim.watch.erased.add(reply(sim, wire.Ask(1, LATER)).all(wire.Admit)[0].session)
+    heal()
+    sim.run_for(15)
+    assert holders(sim, EARLIER) == [] and len(holders(sim, LATER)) >= 3
 
 
 def test_a_later_reply_that_moved_away_and_back_stays():

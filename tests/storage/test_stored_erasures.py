@@ -65,6 +65,25 @@ def ages_from(records, erasures):
     return answer
 
 
+def test_etcd_counts_on_from_the_age_that_a_server_gives_with_an_erasure(tmp_path):
+    async def run():
+        async with store("etcd", tmp_path) as (connect, etcd), opened_for_command(etcd.settings) as records:
+            recent, ancient, ageless = unpack(packed := in_part(7, 3))
+            (write,), began = writes([7], await records.read_erasures([7]), packed), time.monotonic()
+            client, landed = connect().records, asyncio.get_running_loop().create_future()
+            client.read_erasures([7], landed.set_result, landed.set_result)  # as a server does before it writes
+            await landed
+            landed = asyncio.get_running_loop().create_future()
+            write = write._replace(ages_s=((recent, 500.9), (ancient, 1e9)))
+            client.write_erasures(write, landed.set_result, landed.set_result)
+            assert await landed is True
+            assert 499 <= await records.age_s(recent) <= 500.9 + time.monotonic() - began
+            assert 86_400 <= await records.age_s(ancient) <= 1e9
+            assert await records.age_s(ageless) == 0
+
+    uvloop.run(run())
+
+
 def test_etcd_tells_the_ages_of_several_batches_of_erasures(tmp_path, monkeypatch):
     async def run():
         async with store("etcd", tmp_path) as (connect, etcd), opened_for_command(etcd.settings) as records:

@@ -151,6 +151,7 @@ class Departures:
             answer.host = service.scheduler.placement.checker(session.id, context.me.name, self._resources.fleet.lend)
             age_s = context.copy.births.age_s(answer.piece.born)
             answer.age_s = age_s if age_s < inf else None
+            answer.aged_on = context.clock.date()
             own = [context.me.name] * (session.engine == self._resources.prefill.engine)
             answer.verifiers = [*own, *(helper.name for helper in service.engines.verifiers(session.engine))][:NAMED]
         if fetch.detour and fetch.asker not in ("", sender):

@@ -23,7 +23,7 @@ from draftcell.protocol.admin import ERASE_WITHIN_S, ERASURE_ID, Erased, Erasure
 from draftcell.protocol.greeting import UNNAMED_RELEASE
 from draftcell.records.client import opened
 from draftcell.records.store import ANSWER_WITHIN_S, LINEAGE, StoreError
-from draftcell.sessions.erasures import CLOCK_RATE, owner, writes
+from draftcell.sessions.erasures import CLOCK_RATE, new_id, owner, writes
 from draftcell.settings import Fleet, ServerSettings, edition_number
 
 RETRY_S = 0.5
@@ -52,7 +52,7 @@ def erase(phone: str, /, *, id: str | None = None, fleet: FleetPath = LOCAL_FLEE
         raise UserError("PHONE: give the name that is in the rider's tokens")
     if id is not None and not re.match(ERASURE_ID, id):
         raise UserError("--id: give the 16 characters that the unfinished run printed")
-    settings, erasure = current_fleet(fleet), Erasure(phone, id or f"{secrets.randbits(63):016x}")
+    settings, erasure = current_fleet(fleet), Erasure(phone, id or new_id(time.time(), secrets.randbits(63)).hex())
     sys.exit(asyncio.run(_erase(FleetFile(fleet), settings, erasure, time.monotonic() + timeout_s)))
 
 

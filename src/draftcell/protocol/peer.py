@@ -502,6 +502,7 @@ class Fetched(CellMessage):
     touched: Stamp = 0  # of the copy that has `left`
     age_s: Seconds | None = None  # of the session, at most (`sessions.births`)
     maybe_late: bool = False  # she names a text that a move may have replaced, which only a `current` fetch gets
+    aged_on: Seconds = 0.0  # the sender's date as it worked out `age_s`
 
 
 class Taken(CellMessage):

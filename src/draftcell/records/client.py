@@ -101,7 +101,13 @@ class CellRecords:
     def write_erasures(
         self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]
     ) -> None:
-        self._start(self._erasing, lambda: self._store.write_erasures(write, self._expected()), done, failed)
+        """The ages go first, so that no server finds one of these erasures without its age."""
+
+        async def ask() -> bool:
+            await asyncio.gather(*(self._store.start_age(*each) for each in write.ages_s[:AGES_AT_ONCE]))
+            return await self._store.write_erasures(write, self._expected())
+
+        self._start(self._erasing, ask, done, failed)
 
     async def close(self) -> None:
         self._closed = True

@@ -173,14 +173,16 @@ class EtcdStore(Store):
         transaction = {"compare": [same, *self._guards(expected)], "success": [*reads, *puts], "failure": reads}
         return (await self._write(transaction, expected))[0].succeeded
 
-    async def start_age(self, erasure: bytes) -> None:
+    async def start_age(self, erasure: bytes, age_s: float = 0.0) -> None:
         """By a lease that holds no key. A new leader or a restore starts it again, which only makes it seem younger."""
         with suppress(StoreError):  # an earlier run may have granted it
-            await self._lease("grant", erasure, TTL=AGE_COUNTED_S)
+            await self._lease("grant", erasure, TTL=max(AGE_COUNTED_S - int(age_s), AGE_COUNTED_S // 2))
 
     async def age_s(self, erasure: bytes) -> float:
         lease = await self._lease("timetolive", erasure)
-        return max(lease.granted_s - lease.left_s - 1, 0)  # what is left is rounded down
+        if not lease.granted_s:
+            return 0.0
+        return max(AGE_COUNTED_S - lease.left_s - 1, 0)  # what is left is rounded down
 
     async def _lease(self, call: str, erasure: bytes, **more: int) -> Lease:
         number = int.from_bytes(blake2b(self._prefix.encode() + erasure, digest_size=8).digest()) >> 1

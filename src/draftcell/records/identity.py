@@ -92,8 +92,8 @@ class CheckedStore(Store):
     async def write_erasures(self, write: ErasureWrite, expected: Identity | None = None) -> bool:
         return await self._call(partial(self._store.write_erasures, write), expected)
 
-    async def start_age(self, erasure: bytes) -> None:
-        await self._store.start_age(erasure)
+    async def start_age(self, erasure: bytes, age_s: float = 0.0) -> None:
+        await self._store.start_age(erasure, age_s)
 
     async def age_s(self, erasure: bytes) -> float:
         return await self._store.age_s(erasure)

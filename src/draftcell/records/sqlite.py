@@ -73,7 +73,7 @@ class SqliteStore(Store):
         sums = {"cell": ERASURE_SUMS, "old": _hex(write.old_sums), "new": write.sums.hex()}
         return bool((await self._ask(expected, **sums, erasures=list(map(_hex, unpack(write.packed)))))["value"])
 
-    async def start_age(self, erasure: bytes) -> None:
+    async def start_age(self, erasure: bytes, age_s: float = 0.0) -> None:
         """No server is ever cut off from a file on its own machine, so none hears of an erasure late."""
 
     async def age_s(self, erasure: bytes) -> float:

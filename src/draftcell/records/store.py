@@ -63,8 +63,8 @@ class Store(Protocol):
     async def write_erasures(self, write: ErasureWrite, expected: Identity | None = None) -> bool:
         """False if the store has other sums, as it has after an earlier try that landed."""
 
-    async def start_age(self, erasure: bytes) -> None:
-        """Count its age from now, if the store can."""
+    async def start_age(self, erasure: bytes, age_s: float = 0.0) -> None:
+        """Count its age on from that, if the store can and has not begun to."""
 
     async def age_s(self, erasure: bytes) -> float:
         """At least. It is 0 if the store cannot tell, and raises StoreError if the call fails."""

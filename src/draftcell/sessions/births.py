@@ -8,6 +8,10 @@ session's age, even once that machine has gone. An erasure comes with how long a
 
 Every error makes a session older or an erasure younger, so none keeps erased text. What is known of the stopwatches is
 never saved, since no machine can tell for how long it was off.
+
+One error would go the other way: a virtual machine that is frozen with both clocks counts too little. But its date is
+then behind. So the dates must show the same order as the stopwatches, and an age that is passed to a machine with a
+later date grows by the difference (`missed_s`). A wrong date alone can take a later session, but spares none.
 """
 
 from math import floor, inf
@@ -17,7 +21,7 @@ from draftcell.ports import Clock
 from draftcell.protocol.erasures import MOST_STOPWATCHES, Moment
 from draftcell.protocol.peer import UNKNOWN_BIRTH, Head, Piece
 from draftcell.sessions import lines
-from draftcell.sessions.erasures import CLOCK_RATE, Erasures
+from draftcell.sessions.erasures import CLOCK_RATE, Erasures, date_of
 from draftcell.sessions.session import Session
 
 TICK_S = 0.1  # a birth is laid out like a stamp, with a stopwatch for its line and ticks for its seconds
@@ -32,6 +36,11 @@ class Sighting(NamedTuple):
     tick: int
     moment: Moment
     number: int  # counts this process's sightings, so that it can tell another only the new ones
+
+
+def missed_s(asked: Moment, answered_on: float) -> float:
+    """What a machine's clocks may have missed in a freeze, if its date as it answered was before the asker's."""
+    return max(asked[1] - answered_on, 0.0)
 
 
 class KnownBirths:
@@ -72,19 +81,19 @@ class KnownBirths:
     def spare(self, erasures: Erasures, head: Head, copy: Session | Piece) -> bool:
         """If the session began after all of the erasures that this copy does not name, the copy now names them."""
         unnamed = erasures.unnamed(head.phone, copy.named, head.request.user)
-        age_s, now = self.age_s(copy.born), self._clock.time()
-        if not unnamed or not all(erasures.older_than(erasure, age_s, now) for erasure in unnamed):
+        age_s = self.age_s(copy.born)
+        if not unnamed or not all(self._came_first(erasures, erasure, age_s) for erasure in unnamed):
             return False
         copy.named = erasures.named(head.phone, head.request.user)
         return True
 
-    def after(self, count: int) -> tuple[dict[int, float], int]:
+    def after(self, count: int, asked: Moment) -> tuple[dict[int, float], int]:
         """The age of each reading that is news to one who has had that many sightings, and how many it has then had."""
         self.read_stopwatch()
-        ages_s = {}
+        ages_s, more_s = {}, missed_s(asked, self._clock.date())
         for stopwatch, sighting in self._sightings.items():
             if sighting.number > count:
-                ages_s[lines.stamp_of(stopwatch, sighting.tick)] = self.since_s(sighting.moment)
+                ages_s[lines.stamp_of(stopwatch, sighting.tick)] = self.since_s(sighting.moment) + more_s
         return ages_s, self._count
 
     def hear(self, ages_s: dict[int, float], asked: Moment) -> None:
@@ -104,6 +113,14 @@ class KnownBirths:
         ticks, since_tick_s = divmod(elapsed_s, TICK_S)
         self._sight(self._stopwatch, FIRST_TICK + int(ticks), (now[0] - since_tick_s, now[1] - since_tick_s))
         return elapsed_s
+
+    def _came_first(self, erasures: Erasures, erasure: bytes, age_s: float) -> bool:
+        """Whether the erasure came before a session of that age, by the dates and by the stopwatches."""
+        now, date = self.now()
+        ordered_on = date_of(erasure)
+        if ordered_on is not None and date - age_s <= ordered_on:
+            return False
+        return erasures.older_than(erasure, age_s, now)
 
     def _start_stopwatch(self, now: Moment) -> None:
         """The processes of one boot share it, so it outlasts a restart. A sleep or a jump moves that boot's date."""

@@ -1,7 +1,8 @@
 """The fleet's erasures: one set, which only grows, so copies of it can meet in any order.
 
-An erasure is an owner's hash and a random id. It has no time. A session names the erasures of its owner that were known
-when it was made, and is dead wherever another is known. It may add those that provably came before it (`births`).
+An erasure is an owner's hash and an id. A session names the erasures of its owner that were known when it was made, and
+is dead wherever another is known. It may add those that provably came before it (`births`). The id holds the date at
+which it was drawn, but no date is enough to spare a session.
 
 A gateway's session may have a second owner, the user whom its caller named. Either one's erasure takes it.
 
@@ -12,6 +13,7 @@ those sums, and send only the parts that differ. Erasures are always packed end 
 import hashlib
 from collections.abc import Callable, Iterable, Iterator
 from itertools import groupby
+from math import ceil
 from operator import itemgetter
 
 from draftcell.ports import ErasureWrite, StoredErasures
@@ -24,6 +26,9 @@ from draftcell.sessions.converted import reaches
 
 MOST_A_WRITE = 100  # etcd takes 128 steps in a transaction
 CLOCK_RATE = 0.9  # of any machine's clock, at least, against any other's
+DATED = 0x7D  # the first byte of an id that holds a date. Those of 0.6.0 and earlier are random throughout.
+DATE_BITS, RANDOM_BITS = 36, 20  # the rest of it
+DATE_TICK_S = 1 / 16  # so those bits last until 2106
 EMPTY_SUM = bytes(SUM_BYTES)
 NO_SUMS = EMPTY_SUM * PARTS
 
@@ -37,6 +42,20 @@ def owners_of(phone: str, user: bytes | None) -> list[bytes]:
     """Whose erasures take a session of that phone and user."""
     own = owner(phone)
     return [own] if user is None or user == own else [own, user]
+
+
+def new_id(date: float, drawn: int) -> bytes:
+    """For an erasure that is ordered at that date, which is rounded up. `drawn` is a random number."""
+    ticks = min(max(ceil(date / DATE_TICK_S), 0), (1 << DATE_BITS) - 1)
+    rest = (ticks << RANDOM_BITS) + drawn % (1 << RANDOM_BITS)
+    return bytes([DATED]) + rest.to_bytes(ID_BYTES - 1)
+
+
+def date_of(erasure: bytes) -> float | None:
+    """When it was ordered, by the machine that ran the command, if its id says so."""
+    if erasure[OWNER_BYTES] != DATED:
+        return None
+    return (int.from_bytes(erasure[OWNER_BYTES + 1 :]) >> RANDOM_BITS) * DATE_TICK_S
 
 
 def unpack(packed: bytes, size: int = ERASURE_BYTES) -> list[bytes]:

@@ -51,7 +51,7 @@ class AgeExchange:
             return
         if isinstance(message, AskAges):
             start, count = message.heard
-            ages_s, count = copy.births.after(count if start == self._me.start else 0)
+            ages_s, count = copy.births.after(count if start == self._me.start else 0, message.asked)
             self._send(sender.name, Ages(message.cell, message, ages_s, count))
         elif message.question.start == self._me.start:
             copy.births.hear(message.ages_s, message.question.asked)

@@ -12,13 +12,22 @@ from draftcell.protocol.erasures import SUM_BYTES
 from draftcell.replication.copies import StoredCopies
 from draftcell.replication.timing import ABSENT_S, ANSWER_S, AUDIT_S, LATE_S
 from draftcell.sessions.converted import erasures_in_record, with_erasures_of
-from draftcell.sessions.erasures import CLOCK_RATE, NO_SUMS, Erasures, from_part, unpack, writes
+from draftcell.sessions.erasures import CLOCK_RATE, DATE_TICK_S, NO_SUMS, Erasures, date_of, from_part, unpack, writes
 
 PARTS_A_READ = 8  # 3,000 keys of a set of 100,000
 FEW_ERASURES = 8  # of one read, whose ages are read even if only other servers may need them
 MOST_FAILED_TRIES = 3  # in a row, to read ages from a store that answers otherwise
 LOOK_EVERY_S = 2 * AUDIT_S  # where no cell reads its record
 REREAD_EVERY_S, PARTS_A_REREAD = 60.0, 4  # so one server alone goes through every part in about an hour
+UNTIMED_S = 10.0  # from an erasure's date until a clock starts to time it, if the command waits for a silent store
+
+
+def date_bears_out(erasure: bytes, age_s: float, date: float) -> bool:
+    """Whether the erasure is that old by the dates too. After a freeze they make it younger."""
+    ordered_on = date_of(erasure)
+    if ordered_on is None:
+        return False
+    return CLOCK_RATE * age_s - DATE_TICK_S <= date - ordered_on <= age_s / CLOCK_RATE + UNTIMED_S
 
 
 class HeldReading(NamedTuple):
@@ -111,14 +120,15 @@ class ErasureStore(Records):
         """Those ages, without any which suggests that this machine's clocks have stood still, as in a frozen VM.
 
         An erasure that is new here reached the store after this process last had all of the store's. If it seems older
-        than that, the sessions here may be older than they seem, and it must spare none. An erasure that was slow to
-        reach the store looks the same, but then the store's own count of its age is still usable.
+        than that, it was slow to reach the store, or the sessions here are older than they seem. Unless its date shows
+        the first, it must spare none. So this catches most freezes that a wrong date hides from `KnownBirths.spare`.
         """
-        since_s = self._clock.time() - self._had_all_at
-        too_old = b"".join(erasure for erasure, age_s in ages_s.items() if CLOCK_RATE * age_s > since_s)
-        if not too_old:
+        since_s, date = self._clock.time() - self._had_all_at, self._clock.date()
+        too_old = [erasure for erasure, age_s in ages_s.items() if CLOCK_RATE * age_s > since_s]
+        suspect = b"".join(erasure for erasure in too_old if not date_bears_out(erasure, ages_s[erasure], date))
+        if not suspect:
             return ages_s
-        unusable = set(self._copies.at_stake(self._erasures.new(too_old)))
+        unusable = set(self._copies.at_stake(self._erasures.new(suspect)))
         return {erasure: age_s for erasure, age_s in ages_s.items() if erasure not in unusable}
 
     def agrees(self, part: int) -> bool:
@@ -182,12 +192,21 @@ class ErasureStore(Records):
         now, step = self._clock.time(), next(steps, None)
         if step and may:
             self._sums = step.sums
-            self._store.write_erasures(step, partial(self._write, steps), lambda reason: self._give_way())
+            self._store.write_erasures(self._with_ages(step), partial(self._write, steps), lambda _: self._give_way())
         elif may:
             self._busy = False
             self.tick(now)
         else:
             self._give_way()
+
+    def _with_ages(self, step: ErasureWrite) -> ErasureWrite:
+        """The command did not get these erasures to the store, so only the servers that heard of them have timed them.
+
+        The store passes an age on to the whole fleet, so it is given only those that the dates bear out.
+        """
+        ages_s, date = self._erasures.ages_s(step.packed, self._clock.time()), self._clock.date()
+        sure = [(erasure, age_s) for erasure, age_s in ages_s.items() if date_bears_out(erasure, age_s, date)]
+        return step._replace(ages_s=tuple(sure))
 
     def _give_way(self) -> None:
         now, self._busy = self._clock.time(), False

@@ -22,6 +22,7 @@ from draftcell.protocol.peer import OPERATOR, Behind, Carried, Departure, Fetch,
 from draftcell.protocol.phone import LONG_SILENT, Ask, Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
+from draftcell.sessions.births import missed_s
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_BYTES, Session
 
@@ -199,7 +200,8 @@ class Migrations:
             return None
         self.cancel(migration.connection)
         if fetched.piece is not None:
-            self._date(fetched.piece, inf if fetched.age_s is None else fetched.age_s, migration)
+            age_s = inf if fetched.age_s is None else fetched.age_s + missed_s(migration.asked, fetched.aged_on)
+            self._date(fetched.piece, age_s, migration)
         if not fetched.left:
             migration.connection.origin_missed = None
         return migration

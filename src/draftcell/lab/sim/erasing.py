@@ -7,7 +7,7 @@ from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol.admin import ERASE_WITHIN_S
 from draftcell.server.purges import erasing
-from draftcell.sessions.erasures import ID_BYTES, owner, writes
+from draftcell.sessions.erasures import new_id, owner, writes
 
 STEP_S = 0.02
 RETRY_S = 0.5
@@ -24,7 +24,7 @@ class EraseCommand:
         self._custody = custody
         self._say = say
         self._phone = str(phone)
-        self._packed = owner(self._phone) + trial.world.rng.getrandbits(63).to_bytes(ID_BYTES)
+        self._packed = owner(self._phone) + new_id(trial.world.date(), trial.world.rng.getrandbits(63))
         self._began_s = trial.now_s
         self._judged = trial.erasures.begin(self._phone, self._packed)
         self._left = [trial.machines[server.name] for server in trial.fleet.servers]

@@ -60,6 +60,8 @@ class RecordStore:
         return StoredErasures(b"".join(listed), self.values.get(ERASURE_SUMS))
 
     def write_erasures(self, write: ErasureWrite) -> bool:
+        for erasure, age_s in write.ages_s:
+            self.leases.setdefault(erasure, self.world.now - age_s)
         if landed := write.old_sums == self.values.get(ERASURE_SUMS):
             self.values |= {ERASURES: self.values.get(ERASURES, b"") + write.packed, ERASURE_SUMS: write.sums}
             self.snapshots.append(dict(self.values))
