@@ -5,7 +5,7 @@
 [An erasure was a second of one cell's clock](erasure.md), and that clock forks when a cell is founded again or recovers from old disks. On real processes, `erase` exited with 0,
 an older disk came back, and the rider was served, even while the record held the erasure. The command also needed a primary in every cell, and several rounds.
 
-An erasure is now an owner's hash and a random id, with no time. A session names those of its owner that were known when it was made. That leaves one question: how 270 servers and
+An erasure is now an owner's hash and a random id, with no time. (The id [later gained a date](stopwatches.md#dates-as-a-veto), which never decides by itself.) A session names those of its owner that were known when it was made. That leaves one question: how 270 servers and
 the record store keep a set that only grows, perhaps to 100,000, and how a primary is sure to have it before it serves.
 
 ## Comparing sets

@@ -18,7 +18,7 @@ Only the first and the last were built.
 | Save a date with each session and each erasure | The only rule with no exception, since every copy would compare the same two saved numbers. But a station whose date is an hour ahead keeps an hour of erased text, and serves it. |
 | The same, with the earliest date that the server has heard, and the latest that the command can | It takes two wrong clocks to keep erased text. A site's two machines, restarted during a cut, can both be wrong. |
 | Count from the last reading of the record store | It needs no date at the station. The store must then say that at most so much time has passed, and a lease that a new leader starts again says only "at least". |
-| **Save a stopwatch's reading with each session, and pass on what the stopwatches show** | Built. No date is compared with another machine's, and every error favours the erasure. |
+| **Save a stopwatch's reading with each session, and pass on what the stopwatches show** | Built. No date can spare a reply, and every error but [a freeze](#dates-as-a-veto) favours the erasure. |
 
 I went back and forth on dates. They would have deleted the most code, and ended the bug. But they trade a reply that the rider can ask for again against erased text that is served, and that cannot be undone.
 
@@ -44,6 +44,39 @@ That is still a lease in etcd, and one call for each erasure. What changed is wh
 - A server that has just started, or regained the store, waits half a second before an erasure from the store takes a session. A peer may have timed it since before etcd restarted, or know the stopwatch.
 
 One lease for all erasures, with each one's offset in its key, would need a single call. But a new leader starts that lease again, and the offsets would then hide days of age.
+
+## Dates as a veto
+
+A stopwatch gives a session's age at most, unless its machine was [frozen with both clocks](bugs/frozen-machine-spares-erased-text.md). The first mend refused any age of an erasure that the server's last reading of the store contradicted.
+That left a freeze during an outage and a restart after the thaw, and it took later replies whenever an erasure was slow to reach the store. Suspicion was the wrong tool: the server needed evidence from a clock that had run on.
+
+| Evidence | Verdict |
+| --- | --- |
+| etcd's revision | It counts writes, and not time. It orders an erasure against a reading, and a late erasure has no reading between it and the reply. |
+| A lease that each server reads with its record, to compare with its own clock | Not built. It is a second call with each reading, which healthy cells would pay. A new leader starts it again, and most outages bring one. A restarted process has no earlier count. |
+| The `Date` of etcd's answers, against the same at the last reading | Not built. It is free, and would forgive a date that is always wrong. But it says nothing when a peer or the command brings the news, or after a restart. So it would have been needed as well as the last row, and not instead. |
+| Spare nothing after a restart, or in an outage | Not built. An outage is when erasures are late, so that is nearly the same as sparing nothing. |
+| **The date at which the erasure was ordered, in its id** | Built. It reaches every server by every route, and no message, file or key has a new field for it. |
+
+I had rejected dates because a wrong one keeps erased text. That is so only if a date may spare a reply. Here **a reply is spared only if the stopwatches and the dates both show it to be later.**
+A freeze fools the first, but leaves the reply's date as it was. A wrong date fools the second, but not the stopwatches. It takes both to keep erased text.
+
+- An id is the byte 0x7d, the date in sixteenths of a second, and 20 random bits. An id of 0.6.0 is judged as before. One in 128 of those begins with that byte by chance, and then looks like a wrong date.
+- An age that passes to a machine with a later date grows by the difference, between a primary and its standbys and in a move. Otherwise a frozen server would mislead one that had restarted with the right date.
+- The first mend stays, since it catches most freezes on a machine whose date is ahead. But it now accepts an age that the erasure's date bears out, which is how a slow erasure differs from a freeze.
+  I first meant to check only that the date did not make the erasure younger. Then a date that was an hour ahead would have excused every freeze.
+- A server that gives the store an erasure starts its lease first, with the age that it has counted. Before, only the command did that. So an erasure from a cut-off site had no age for a cell that read it in the store before a peer told it.
+
+In the simulator, an erasure was made at a cut-off site, and the rider got a reply in another cell 20 s later. The cut then ended at 16 different moments, in fleets of four and of nine servers.
+
+| | The later reply was kept |
+| --- | --- |
+| 0.6.0 | 24 of 32 |
+| With the date | 28 of 32 |
+| With the lease too | 32 of 32 |
+
+**The cost is that wrong dates can take later replies,** which they did not in 0.6.0. A server whose date is a minute behind takes the replies of the minute after an erasure, if it hears of it late. [No rule can tell that from a freeze](bugs/erasure-takes-later-replies.md#what-is-left), and the rider can ask again.
+A move's answer is nine bytes longer, and the store and each folder now show when a hashed name was erased.
 
 ## What it gains
 

@@ -785,3 +785,16 @@ A tester who wrote none of these read every changed line of an existing test. No
 | 00d13a5a | A full cell is thinned; a swap whose answer was lost | Stricter. The old limits stand, and there are two more assertions and six more cases, three of them with a planted bug. All pass. One other test is only renamed. |
 
 The test of the rule for a slow home is restored.
+
+## Dates as a veto on sparing a reply
+
+[The rule](stopwatches.md#dates-as-a-veto) changed a checker and three tests.
+
+| What | Change |
+| --- | --- |
+| The judge of later replies | **Weaker.** It owes no later reply in a fleet whose dates are wrong, which only the scenario of restores has. That is the rule's cost. What it asks of erased text is the same. |
+| A successor that hears of the erasure only later | It passes again, with the assertion that it had at first. Its erasure has a date, as the command's now do. |
+| A freeze late in an outage | It passes, with such an erasure. A new case, whose date is ahead, is expected to fail. |
+| An age that is passed on twice | **Changed.** It had a last hearer whose date was far ahead, and expected no effect. It now expects none if dates agree or each hearer is behind, and a greater age if a hearer is ahead. |
+
+Eleven faults were planted in the new code and in 0b9917e3, one at a time. Two were missed at first, and tests were mended until each was caught.

@@ -12,7 +12,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A verifier that started on crowded cores keeps refusing riders](crowded-start-keeps-its-costs.md) | open | a tester of the vLLM engine |
 | [A new primary refused every newcomer for 10 s](seats-kept-for-riders-who-left.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
 | [A hub's servers cannot start on conda-forge's Python](hub-needs-memfd.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
-| [Machines that were frozen with their clocks keep and serve erased text](frozen-machine-spares-erased-text.md) | partly fixed | a tester of erasures |
+| [Machines that were frozen with their clocks keep and serve erased text](frozen-machine-spares-erased-text.md) | fixed, or impossible | a tester of erasures |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | fixed, but for a late resume that no longer shows | `chaos`, in seed 65000179 of the fleet `hub` |
 | [A helper's own riders leave its guests no room](guests-get-only-what-is-left.md) | partly fixed | a tester of admission |
 | [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | fixed, or impossible | a tester of the operator's tools |

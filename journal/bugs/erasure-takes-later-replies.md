@@ -112,13 +112,30 @@ A reply is spared if a server that has it can learn both ages in time, and they 
 | **No machine that knew the reply's stopwatch has stayed on and in reach,** as after a power cut | The erasure is 60 s old. The reply began 10 s before the cut, which lasted 20 s. | The erasure is 60 s old. The reply began 10 s before the cut, which lasted 100 s. |
 | **Nobody in reach has timed the erasure since the reply.** It came from SQLite, or etcd has restarted or changed its leader, or the calls go on failing. | The erasure was made a minute ago, and etcd started 5 s ago. The reply is 30 s old. | The erasure was made 10 s ago, and the rest is the same. |
 | **They are too close:** the reply came within about a second, and a tenth of the erasure's age | The reply came just after it, and the clocks agree | The reply came just before it, and the station's clock is slow |
-| **The server read the store after the erasure was made, and did not find it,** as when it was made at a cut-off site. Only the store's own count of its age is then used. | The erasure is 60 s old, and had yet to reach the store 5 s ago. The reply is 30 s old. | The machine was [frozen](frozen-machine-spares-erased-text.md) for 100 s since that reading, so the reply is 130 s old. |
+| **The dates disagree.** A server's is behind the command's, or behind that of a server that takes over its session, by more than the time between erasure and reply. If the erasure was slow to reach the store, a smaller error either way will do. | The date is 100 s behind. The erasure is 60 s old, and the reply 30 s. | The date was right, and the machine was [frozen](frozen-machine-spares-erased-text.md) for 100 s after the reply, which is 130 s old. |
 
 The second history of each row must lose the reply, so the first does too. Waiting for a server that is out of reach has no end, and erased text must go within about a minute.
-Only dates tell those histories apart, and a wrong one would keep erased text. Refusing new replies while the store is out of reach would also do, and breaks the promise to ride that out.
+In the first three rows, only dates tell the histories apart, and a wrong one would then keep erased text by itself. Refusing new replies while the store is out of reach would also do, and breaks the promise to ride that out.
+
+In the fourth, a clock outside that was compared both before and after would tell them apart, such as etcd's. There is none if the server's process is new, or if the command brings the news while the store is down. So [that would narrow the case](../stopwatches.md#dates-as-a-veto), and not end it.
+
+### Telling servers outside the cell
+
+The first row covers a power cut of only one cell's servers, while others stay on. Those could have been told the stopwatches, and asked afterwards. It was not built.
+
+| When they are told | What it would do |
+| --- | --- |
+| At each start, and each change of a cell's servers | Healthy cells would pay with messages, and each server with a table for cells that it does not hold. A site that starts during its cut, and then loses power again, could still tell nobody. |
+| Once the store fails | It costs a healthy cell nothing. But a server in reach that can read the store passes the erasure on at once, so it is not late. That leaves servers that have lost the store too, and have kept their power and their links. A cut-off site reaches none. |
+
+So take a site that is cut off with no warning, gives a reply, and loses power. Nothing outside has heard of its stopwatch unless healthy cells pay, and not even then if it began during the cut. The row's two histories then leave the same bytes and messages on every machine of the fleet.
+
+### Smaller cases
 
 A reply that quotes an earlier one, or repeats text from a gateway's memory, counts as old as that text. On a system other than Linux, a restart of a process counts as a loss of power.
 
-A virtual machine that was frozen with both of its clocks takes its sessions for younger than they are. It usually finds that out, but it can still [spare an earlier reply](frozen-machine-spares-erased-text.md).
+An erasure that 0.6.0's command made has no date. If it was slow to reach the store, it takes later replies in a cell that read the store meanwhile. So can a slow one that no server heard of for over 10 s after its id was drawn, since that looks like a date that is ahead.
 
-`tests/replication/test_births.py` tests the stopwatches. In `tests/sim/test_later_replies.py`, the tests of a power cut and of a successor that hears only later are expected to fail.
+### The tests now
+
+`tests/replication/test_births.py` tests the stopwatches. In `tests/sim/test_later_replies.py`, the tests of a power cut and of a date that is an hour behind are expected to fail.

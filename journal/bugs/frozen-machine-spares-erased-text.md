@@ -1,6 +1,6 @@
 # Machines that were frozen with their clocks keep and serve erased text
 
-State: partly fixed
+State: fixed unless the machine's date was also ahead, which is impossible to fix
 
 Found by: a tester of [the rule that spares later replies](../stopwatches.md), at 9c2d1658. Its author had foreseen it. 0.6.0 has it too.
 
@@ -27,7 +27,7 @@ After a long freeze that spares every saved reply of that rider, and not only he
 
 A new `erase`, without `--id`, is another erasure, which the copies do not name.
 
-## The fix
+## The first fix
 
 A server knows when it last had all of the store's erasures. One that is new to it reached the store after that. If its age would put it earlier, by more than the clocks' rates explain, that age is not used (`ErasureStore.usable`).
 Each process checks every age for itself, whether it comes from the store, a peer, another worker or the command. It passes on no age that it has refused, and no message has changed.
@@ -42,17 +42,34 @@ On three real servers, with the tester's script, all four replies were erased in
 | **Refuse any age that is too great** | Built. |
 
 At first the command counted an erasure's age from its own start. A tester ran it from 0.5 s away, and in 5 of 41 runs a cell's servers disagreed about replies that began meanwhile, since each went by its own last reading. The primary erased them, and a standby served them after a failover.
-I then allowed every age 10 s more (6d6cb4d8). That ended the disagreement, and the same tester had erased text served after a freeze of 12 s. Now the command counts from when the store has answered, as the tester proposed. In a copy with that change, 29 slow erasures had no disagreement, and three freezes leaked nothing. No test in the suite has a slow command.
+I then allowed every age 10 s more (6d6cb4d8). That ended the disagreement, and the same tester had erased text served after a freeze of 12 s. Now the command counts from when the store has answered, as the tester proposed. In a copy with that change, 29 slow erasures had no disagreement, and three freezes leaked nothing.
 
-**It has a cost.** An erasure that was slow to reach the store looks just like a freeze, so it now [takes later replies](erasure-takes-later-replies.md#what-is-left) in a cell that read the store meanwhile. A test that passed is now expected to fail.
+That mend had a cost: an erasure that was slow to reach the store looked just like a freeze, and took later replies. It also missed a reply that began since the server last read the store, as in an outage, and any reply if the process started after the thaw.
+
+## The second fix
+
+An erasure's id now holds the date at which it was ordered, and a reply is spared only if [the dates show the same order](../stopwatches.md#dates-as-a-veto). A freeze does not change the date at which a reply began, so this needs no reading of the store and no memory.
+It ends both of those cases and that cost. In exchange, a wrong date can [take later replies](erasure-takes-later-replies.md#what-is-left).
 
 ## What is left
 
-- **A reply that began after the server last read the store** is still spared, if the erasure's age is less than the time that the server has counted since that reading. A server that holds a cell reads it every few seconds, so the erasure must then come in the freeze's last few seconds. In an outage of the store, that window is as long as the outage.
-- **A process that starts after the thaw** has no such reading, and may still trust the machine's stopwatch, or a frozen peer's. It can spare any earlier reply, unless it reads the erasure from its disk.
+A machine whose date was ahead of the command's before the freeze can spare a reply from up to that long before the erasure. The first fix still catches that, unless the store was out of reach, the process is new, or the date was ahead by about as long as the freeze.
 
-Only sparing nothing is safe with any clock. So [the promises](../../docs/promises.md#what-is-assumed) assume a new `erase` after a freeze.
+No rule can end it and still spare a later reply:
 
-## The test
+| | The reply is later | The reply is earlier |
+| --- | --- | --- |
+| The station starts, cut off, with its date at 12:00 | At 12:00 | At 11:50, so its date is ahead |
+| The reply begins, at 12:02 by the station | At 12:02 | At 11:52 |
+| The station is frozen | Never | From 11:53 to 12:03 |
+| The erasure is ordered | At 12:01 | At 12:01 |
+| The link returns, at 12:05 by the station | At 12:05 | At 12:05 |
 
-`tests/sim/test_frozen_clocks.py` has the news come from the store, from a peer and from the command. Its freeze in an outage is expected to fail. No test has the restart.
+Every machine has the same clocks, files and messages in both, so no lease, revision, saved date or peer can tell them apart.
+Only sparing nothing is safe with any clocks, and then every cut-off site would lose its erased riders' later replies. So [the promises](../../docs/promises.md#what-is-assumed) assume a right date before a freeze. A new `erase` after the thaw mends the case.
+An erasure that 0.6.0's command made has no date, and so only the first fix.
+
+## The tests
+
+`tests/sim/test_frozen_clocks.py` has the news come from the store, from a peer and from the command. It has freezes in an outage, with wrong dates, before a restart and before a move. The one with both an outage and a date that is ahead is expected to fail.
+`tests/replication/test_births.py` has a restart within one boot, which the simulator lacks. `tests/ops/test_erase_ages.py` has what the command sends.
