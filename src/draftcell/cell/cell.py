@@ -34,6 +34,7 @@ from draftcell.protocol.peer import Condition, Member
 from draftcell.protocol.phone import (
     Alive,
     Ask,
+    Draft,
     Enquire,
     FromPhone,
     Kept,
@@ -413,11 +414,15 @@ class Cell:
     def heard(self, connection: PhoneConnection, message: FromPhone, size: int, now: float) -> None:
         if (service := self.service) is not None:
             service.reach.heard_at = now
+            if type(message) is Draft:  # as nearly all are
+                service.session_manager.heard(connection, message, size, now)
+                self._resources.loop.wake()
+                return
             if type(message) is Resume and service.scheduler.seats.served_s < SEAT_KEPT_S:
                 self.meter.outage_s[connection.phone] = message.waited_ms / 1000
             if not (self._riders and self._riders.repeats(connection, message, now)):
                 service.session_manager.heard(connection, message, size, now)
-            if isinstance(message, Ask | Resume):
+            if isinstance(message, (Ask, Resume)):
                 self._resources.loop.pulse.dispatch_soon()
             self._resources.loop.wake()
         elif isinstance(message, Alive) and message.lost:

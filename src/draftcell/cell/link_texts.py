@@ -17,6 +17,8 @@ KEPT_CHARS = 16 << 20
 ENTRY_CHARS = 200  # what an entry costs besides its text
 SHORT_PROMPT_CHARS = 512  # these are not kept, or every link would fill up with text that saves almost nothing
 
+WITH_TEXTS = {peer.Write, peer.Fill, peer.Filled, peer.Fetched, Borrow, Warm}  # the messages that may hold requests
+
 _head = attrgetter("head")
 
 
@@ -32,7 +34,8 @@ class LinkTexts:
         return bool(self._texts)
 
     def encode(self, message: PeerMessage) -> bytes:
-        self._forget_at(message)
+        if type(message) not in WITH_TEXTS:
+            return peer.encode(self._forget_at(message))
         uses, packed = self._uses, _map_requests(message, self._pack_request)
         return PACKED + peer.encode(packed) if self._uses > uses else peer.encode(message)
 
@@ -44,7 +47,7 @@ class LinkTexts:
 
     def _forget_at(self, message: PeerMessage) -> PeerMessage:
         """The table does not know whose texts it has, so any news of erasures empties it."""
-        if isinstance(message, ErasureNews):
+        if type(message) is ErasureNews:
             self._texts, self._numbers, self._chars = OrderedDict(), {}, 0
         return message
 
@@ -87,23 +90,25 @@ def _map_blocks(request: Request, change: Callable[[str], str]) -> Request:
     return replace(request, prefix=tuple(prefix), prompt=prompt)
 
 
+def _map_piece(piece: Piece, change: Callable[[Request], Request]) -> Piece:
+    return replace(piece, head=piece.head and replace(piece.head, request=change(piece.head.request)))
+
+
+def _map_excerpt(excerpt: Excerpt, change: Callable[[Request], Request]) -> Excerpt:
+    return excerpt if excerpt.request is None else replace(excerpt, request=change(excerpt.request))
+
+
 def _map_requests(message: PeerMessage, change: Callable[[Request], Request]) -> PeerMessage:
     """A copy, since the message's pieces also go to other links and to the disk."""
-
-    def changed(piece: Piece) -> Piece:
-        return replace(piece, head=piece.head and replace(piece.head, request=change(piece.head.request)))
-
-    def excerpted(excerpt: Excerpt) -> Excerpt:
-        return excerpt if excerpt.request is None else replace(excerpt, request=change(excerpt.request))
-
     if isinstance(message, (peer.Write, peer.Fill, peer.Filled)):
         if not any(map(_head, message.pieces)):
             return message
-        return replace(message, pieces=[changed(piece) if piece.head else piece for piece in message.pieces])
+        return replace(message, pieces=[_map_piece(each, change) if each.head else each for each in message.pieces])
     if isinstance(message, peer.Fetched) and message.piece is not None:
-        return replace(message, piece=changed(message.piece))
+        return replace(message, piece=_map_piece(message.piece, change))
     if isinstance(message, Borrow) and any(loan.excerpt.request for loan in message.loans):
-        return replace(message, loans=[replace(loan, excerpt=excerpted(loan.excerpt)) for loan in message.loans])
+        loans = [replace(loan, excerpt=_map_excerpt(loan.excerpt, change)) for loan in message.loans]
+        return replace(message, loans=loans)
     if isinstance(message, Warm):
-        return replace(message, orders=[(excerpted(excerpt), rank, s) for excerpt, rank, s in message.orders])
+        return replace(message, orders=[(_map_excerpt(each, change), rank, s) for each, rank, s in message.orders])
     return message

@@ -65,8 +65,9 @@ from draftcell.sessions.session import Session
 from draftcell.settings import CellSettings, Fleet, ModelSettings, edition_number
 from draftcell.verifier.shared import SharedVerifier, SliceRunner
 
+STREAMED = {peer.Write, peer.Beat, peer.Confirm}  # most messages are, so they are looked for first
 # Any other message brings a quick tick.
-ROUTINE = {peer.Write, peer.Beat, peer.Confirm, Borrow, Lent, Warm, Stock, Prefilled, AskAges, Ages}
+ROUTINE = {*STREAMED, Borrow, Lent, Warm, Stock, Prefilled, AskAges, Ages}
 
 
 class Node:
@@ -485,7 +486,11 @@ class Node:
             return  # it must not say that the server lacks a cell that another worker has
         if type(message) not in ROUTINE:
             self._pulse.rouse()
-        if isinstance(message, Need):
+        if type(message) in STREAMED and (cell := self.cells.get(message.cell)) is not None:
+            if type(message) is peer.Write:
+                resources.cost.cpu.chores += COPIED * len(message.pieces)
+            cell.receive(sender, message)
+        elif isinstance(message, Need):
             lends = resources.prefill.needed or (resources.fleet.lend and not resources.draining)
             if lends and self._may_help(message.cell) and resources.shortage.strain(self._clock.time()) is Strain.NONE:
                 self.lender.offers.needed(sender.name, message.cell)
@@ -502,7 +507,7 @@ class Node:
             resources.loop.wake()
             if self.lender.waiting:
                 self._pulse.dispatch_soon()
-        elif isinstance(message, AskAges | Ages):
+        elif isinstance(message, (AskAges, Ages)):
             self._ages.receive(sender, message)
         elif isinstance(message, peer.Carried):
             for name in message.to:
@@ -512,10 +517,8 @@ class Node:
         elif isinstance(message, Foresee):
             resources.prefill.ahead.add(message.request, Rank(message.rank), self._clock.time())
         elif (cell := self.cells.get(message.cell)) is not None:
-            if isinstance(message, Offer | Lent):
+            if isinstance(message, (Offer, Lent)):
                 resources.loop.catch_up()
-            elif isinstance(message, peer.Write):
-                resources.cost.cpu.chores += COPIED * len(message.pieces)
             elif isinstance(message, peer.Witness) and not (message.poll or message.lost) and cell.replica.spare:
                 self._former.served(message.cell, message.clock, message.lines)
             elif isinstance(message, peer.PreVote) and message.offers:

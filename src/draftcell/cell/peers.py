@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from itertools import count, islice
 from math import inf
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 import msgspec
 from msgspec.structs import replace
@@ -39,6 +39,7 @@ SHARED_SETTINGS = ("servers", "cells", "standbys", "lend", "retention_s", "contr
 KEPT_TRIPS = 24  # a move is budgeted by the longest, and five of eight are often under the mean
 LATEST_TRIPS, STEADY_TRIPS = 8, 3
 MOST_DISPLACED = 1000
+UNPOKED = {*get_args(AboutLending), peer.Confirm}  # polls and heartbeats find out if these are lost
 OTHER_RELEASE = "servers of one fleet must run the same release of draftcell, and not {} beside {}"
 OTHER_FLEET = "servers of one fleet must share one record store: etcd, or one SQLite file on one machine"
 OTHER_PROCESS = "another process has this name, and answers at its address in the fleet file"
@@ -100,7 +101,8 @@ class Peers:
 
     def process(self, name: str, cell: int) -> str:
         """Of that server, the one that has the cell."""
-        return process_name(name, self.workers.get(name, ONE).of(cell))
+        workers = self.workers.get(name, ONE)
+        return name if workers.count == 1 else process_name(name, workers.of(cell))
 
     def learn(self, name: str, workers: Workers) -> bool:
         """True if it is news."""
@@ -167,7 +169,8 @@ class Peers:
 
     def send_to(self, process: str, message: PeerMessage, one_off: bool) -> "Outbound | None":
         if (outbound := self.outbound.get(process) or self._dial(process, lasting=False)) is not None:
-            outbound.lasting |= not (one_off or (isinstance(message, peer.PreVote) and message.founding))
+            if not outbound.lasting:
+                outbound.lasting = not (one_off or (isinstance(message, peer.PreVote) and message.founding))
             outbound.send(outbound.texts.encode(message))
         return outbound
 
@@ -281,13 +284,13 @@ class Inbound:
         except (msgspec.DecodeError, ValueError, RecursionError) as error:
             self.link.close(f"not a message between servers: {error}")
             return
-        if isinstance(message, Greeting):
+        if type(message) is Greeting:
             self._greeted(message)
         if self._sender is None:
             return
-        if not isinstance(message, AboutLending | peer.Confirm):  # polls and heartbeats find out if those are lost
+        if type(message) not in UNPOKED:
             self.poke_at = now + POKE_AFTER_S
-        if isinstance(message, peer.Prepare):  # a planned move is timed by the latest round trips
+        if type(message) is peer.Prepare:  # a planned move is timed by the latest round trips
             self._quick_echoes = KEPT_TRIPS
         if now >= self._echo_at:
             self._plan_echo(now)

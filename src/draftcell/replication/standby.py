@@ -90,7 +90,7 @@ class Standby:
         if not self.follows(sender, message.epoch):
             self._decline(sender, message)
             return
-        if isinstance(message, peer.Lead | peer.Write):
+        if isinstance(message, (peer.Write, peer.Lead)):
             self._heard(message)
         if isinstance(message, peer.Lead) and (message.needed or not surplus.complete(message.record)):
             copy.unread = False  # that primary may lack what is in those files, so they stay until they expire

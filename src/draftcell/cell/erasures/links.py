@@ -63,7 +63,7 @@ class ErasureLinks:
 
     def _receive(self, sender: Member, message: PeerMessage) -> None:
         name = self._peers.processes.get(sender, sender.name)  # each worker of a server has a set of its own
-        if isinstance(message, ErasureNews):
+        if type(message) is ErasureNews:
             self._hear(name, message)
             self.tick(self._peers.clock.time())
         elif name in self._ahead and not isinstance(message, AskAges | Ages):  # those have no text, and must come first
