@@ -34,9 +34,10 @@ class Acks:
     def gained(self, seats: list[Seat], orders: list[Order], now: float, legs: bool) -> None:
         """The `legs` of a run have been gathered by their helper, so they only wait for a regular write."""
         at, save_at = stamp(now), self._outbox.pulse.save_after(now)
+        skip_s = SHORTEST_LEG_S if legs else 0.0
         for seat, order in zip(seats, orders, strict=True):
             if order.draft_max or now >= seat.gather_until or seat.session is None:
-                self.write(seat, order, now, at, SHORTEST_LEG_S * legs)
+                self.write(seat, order, now, at, skip_s)
             elif legs and save_at <= seat.gather_until + TICK_S:
                 self.write(seat, order, now, at, save_at - now, awaited=False)
             elif legs or seat.session.finish:
@@ -59,18 +60,21 @@ class Acks:
                 self._uploads.allowed(seat.number, order.send_max, now)
             tokens = session.tokens[position:].tolist()
             ack = Ack(seat.ticket, position, tokens, session.finish, at, order)
-            add = self._outbox.add_message if awaited else self._outbox.gather
-            add(seat.connection, ack)
+            self._outbox.add_ack(seat.connection, ack, awaited)
             seat.sent = position + len(tokens)
-            seat.read_until = max(seat.read_until, now) + len(tokens) * TOKEN_S
+            if seat.read_until < now:
+                seat.read_until = now
+            seat.read_until += len(tokens) * TOKEN_S
             seat.gather_until = self._gather_until(seat, now, skip_s) if tokens and not order.draft_max else 0.0
 
     def write_due(self, now: float) -> None:
+        if not self._owed:
+            return
         for seat in [seat for seat in self._owed if now >= seat.gather_until]:
             self.write(seat, NO_DRAFT, now, stamp(now))
 
     def next_at(self) -> float:
-        return min((seat.gather_until for seat in self._owed), default=inf)
+        return min([seat.gather_until for seat in self._owed]) if self._owed else inf
 
     def forget(self, seat: Seat) -> None:
         self._owed.pop(seat, None)

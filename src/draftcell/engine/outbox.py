@@ -53,6 +53,15 @@ class Outbox:
     def add_piece(self, piece: Piece) -> None:
         self._pieces.append(piece)
 
+    def add_pieces(self, pieces: list[Piece]) -> None:
+        self._pieces += pieces
+
+    def add_ack(self, connection: PhoneConnection, ack: Ack, awaited: bool) -> None:
+        if awaited:
+            self.awaited = True
+        self._next.links.append(connection)
+        self._next.messages.append(encode_ack(ack))
+
     def add_message(self, connection: PhoneConnection, message: ToPhone) -> None:
         self.awaited = True
         self.gather(connection, message)

@@ -128,7 +128,7 @@ class BatchRunner:
         now = self._clock.time()
         if len(jobs) == self._cost.max_batch and self.measured:
             self._cost.delayed(now - max(self.due_at, self.rested_at, self.wanted_at))
-        if any(job.ran or job.ahead for job in jobs):  # so it follows the last without any idle spell
+        if [job for job in jobs if job.ran or job.ahead]:  # so it follows the last without any idle spell
             self.ahead.waited(0.0 if self.batches else now - self._ended_at)
         self.last_s = self._cost.predict(len(jobs), *self._drafted_and_prefilled(jobs))
         self.due_at = max(self.due_at, now) + self.last_s

@@ -36,10 +36,12 @@ class Runs:
     def overdue(self, now: float) -> list[Step]:
         """Give up those that may run no longer."""
         steps, self.waiting = self.waiting, []
-        return self.keep(now, steps)
+        return self.keep(now, steps) if steps else steps
 
     def resume(self, room: Room, space: Space) -> tuple[list[Turn], list[Step]]:
         """Give them the slots that due turns leave. Returns the turns that have one, and the rest."""
+        if not self.waiting:
+            return [], []
         steps, self.waiting, turns, ended = self.waiting, [], list[Turn](), []
         most = 0 if room.due else room.slots - (0 if room.first is None else len(room.first))
         checkable, run_on = None if room.seats is None else one_by_one(room.seats), self._cache.run_on

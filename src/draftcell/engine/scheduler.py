@@ -194,7 +194,8 @@ class CellScheduler:
             controller, number = self.controller, seat.number
             held = controller.drafts[number]
             held.add(draft, seat.session.tokens)
-            seat.gather_until = min(seat.gather_until, now)  # a phone that drafts needs each ack
+            if seat.gather_until > now:  # a phone that drafts needs each ack
+                seat.gather_until = now
             controller.drafted(number, now, held.steps, draft, size)
 
     def serving(self, now: float) -> bool:
@@ -229,8 +230,9 @@ class CellScheduler:
                 job.ahead = ahead if seat.gather_until and self.controller.may_run_ahead(seat.number) else 0
         if not placement.prefill.needed:
             space.slots -= len(turns)
-            space.tokens -= len(turns) + sum([len(job.draft) for _, job in turns])
-            space.keys.update([job.session for _, job in turns])
+            for _, job in turns:
+                space.tokens -= 1 + len(job.draft)
+                space.keys.add(job.session)
         elif unfit := placement.check(turns, space):
             self._give_back(space.now, unfit)
             turns = [(seat, job) for seat, job in turns if seat.job is job]
@@ -257,12 +259,15 @@ class CellScheduler:
         """
         steps = list(zip(turns, verdicts, strict=False))
         self._commit(now, self._runs.keep(now, steps) if lent_by is None else steps, lent_by)
-        self._give_back(now, turns[len(verdicts) :])
+        if len(verdicts) < len(turns):
+            self._give_back(now, turns[len(verdicts) :])
 
     def _commit(self, now: float, steps: list[Step], lent_by: int | None) -> None:
+        if not steps:
+            return
         engine = self.placement.prefill.engine if lent_by is None else lent_by
-        outcomes, gained, finished, empty, failed = [], [], [], [], []
-        clock, add_piece, drafts = self.primary.table.clock, self.outbox.add_piece, self.controller.drafts
+        outcomes, pieces, gained, finished, empty, failed = [], [], [], [], [], []
+        clock, drafts = self.primary.table.clock, self.controller.drafts
         for (seat, job), verdict in steps:
             session, tokens = seat.session, verdict.tokens
             if verdict.spent_s:
@@ -287,7 +292,7 @@ class CellScheduler:
                 raise BrokenPromiseError(f"session {session.id.hex()} was checked by another engine than its own")
             session.tokens.fromlist(tokens)
             session.finish, session.touched = verdict.finish, clock
-            add_piece(session.piece(position))
+            pieces.append(session.piece(position))
             held = drafts[seat.number]
             held.committed(tokens)
             remaining = 0 if verdict.finish else job.request.max_tokens - len(session.tokens)
@@ -297,6 +302,7 @@ class CellScheduler:
             if verdict.finish:
                 finished.append((seat, session))
         if outcomes:
+            self.outbox.add_pieces(pieces)
             self.deadlines.served(seat.number for seat in gained)
             legs = lent_by is not None and self.controller.outrun[outcomes[0].seat]
             self._acks.gained(gained, self.controller.verified(now, outcomes), now, bool(legs))

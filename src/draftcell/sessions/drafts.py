@@ -82,7 +82,10 @@ class HeldDraft:
             self.steps = steps
 
     def committed(self, tokens: list[int]) -> None:
-        if self._end is not None or self._tokens:
+        held = self._tokens
+        if held and not (self._backs or self._ahead) and held[: len(tokens)] != tokens[: len(held)]:
+            self.clear()  # a chain that the text has left, as after most turns
+        elif self._end is not None or held:
             self._ahead = self._ahead + tokens if self._ahead else tokens
             self._move_root()
 

@@ -66,8 +66,22 @@ class Session:
         else:
             head, before = None, before if position == start else self.hash_at(start)
             self.hashed = len(self.tokens), hash_of(tokens, before)  # the next piece usually begins there
-        marks = self.rank, self.named, self.origin, self.engine, self.moves, self.left, self.born
-        return Piece(self.id, self.touched, start, tokens, self.finish, head, before, *marks)
+        return Piece(
+            self.id,
+            self.touched,
+            start,
+            tokens,
+            self.finish,
+            head,
+            before,
+            self.rank,
+            self.named,
+            self.origin,
+            self.engine,
+            self.moves,
+            self.left,
+            self.born,
+        )
 
     def start_over(self) -> None:
         """This copy was handed on, the reply has expired since, and its rider asks anew. It needs a new rank."""

@@ -78,7 +78,7 @@ class Crowd:
 
 def one_by_one(column: NDArray[Any]) -> MutableSequence[Any]:
     """The same memory, for reading and writing single items, which NumPy does slowly."""
-    return cast(MutableSequence[Any], column.data)
+    return cast("MutableSequence[Any]", column.data)
 
 
 def expected_tokens(agreement: Amount, length: Ints | float) -> Amount:

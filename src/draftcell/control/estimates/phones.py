@@ -64,7 +64,7 @@ class Estimates:
             sample_at[seat] = now + SAMPLE_EVERY_S
             transit_ms = (now * 1000 - message.stamp - message.held_ms) % STAMP_MS
             pace_us = -1.0
-            if isinstance(message, Draft):
+            if type(message) is Draft:
                 # A phone cannot claim to draft faster than it has just sent, less a stall.
                 least_us = 0 if message.follows else (message.held_ms - STALL_MS) * 1000 / (len(message.tokens) or 1)
                 pace_us = max(message.pace_us, least_us)

@@ -38,6 +38,10 @@ class Auction:
         for seat in self._sure_at.keys() & seats.tolist() if self._sure_at else ():
             del self._sure_at[seat]
 
+    def withdraw_one(self, seat: int) -> None:
+        self._levels[seat] = self._ramps[seat] = -np.inf
+        self._sure_at.pop(seat, None)
+
     def bids(self, now: float, price: float) -> Floats:
         bids: Floats = np.maximum(self._level + self._slope * now, self._ramp + (price + RAMP * now))
         for seat, when in self._sure_at.items():

@@ -67,11 +67,11 @@ class Flow(Controller):
 
     def stop(self, seat: int, now: float) -> None:
         super().stop(seat, now)
-        self._auction.withdraw(np.array([seat]))
+        self._auction.withdraw_one(seat)
 
     def drafted(self, seat: int, now: float, held: int, draft: Draft, size: int) -> None:
         self._news = self._news or not self._timed[seat]
-        super().drafted(seat, now, held, draft, size)
+        Controller.drafted(self, seat, now, held, draft, size)  # `super()` would cost as much as the call
         (bidder := self.bidders[seat]).overdue_s = 0.0
         if self._waiting[seat]:
             bidder.bid(now, held)

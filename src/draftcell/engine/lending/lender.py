@@ -68,7 +68,7 @@ class Lender:
 
     @property
     def due(self) -> int:
-        return sum(len(group.loans) for group in self._due)
+        return sum([len(group.loans) for group in self._due]) if self._due else 0
 
     def overdue(self, now: float) -> int:
         return sum(len(group.loans) for group in self._due if group.wanted_at <= now)
@@ -149,7 +149,8 @@ class Lender:
         return stock
 
     def offer(self, planned_at: float, own: int) -> None:
-        self.offers.offer(planned_at, own, self.due + sum(len(group.loans) for group in self._offered))
+        if self.offers.wanted:
+            self.offers.offer(planned_at, own, self.due + sum(len(group.loans) for group in self._offered))
 
     def borrowed(self, server: str, borrow: Borrow, began: Sequence[Container[bytes]] | None = None) -> None:
         """Without lending, only sessions that `began` in a cell which this server has led ever since are checked."""
