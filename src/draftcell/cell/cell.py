@@ -123,7 +123,7 @@ class Cell:
         if now >= self._listen_at:
             self._listen_at = now + LATE_S
             self.relay.report_strays(now)
-            if service is not None:
+            if service is not None and service.scheduler.seats.by_phone:
                 phones = service.reach.stranded(service.scheduler.seats.by_phone.values(), now)
                 self._relayed.missed(phones, service.primary.membership.record.heirs)
         if self.unreached and reach.answering(self.connections, (), now):
@@ -198,7 +198,9 @@ class Cell:
         if not silence.exceeds(0.5):
             return False
         record = self.replica.record
-        return record is not None and {*record.heirs} - {missed} == {self.context.me}
+        if record is None or self.context.me not in record.standbys:
+            return False
+        return {*record.heirs} - {missed} == {self.context.me}
 
     @property
     def standbys_wanted(self) -> int:
@@ -223,7 +225,7 @@ class Cell:
         record = self.replica.record
         primary = record.primary if record else None
         others = [cell for cell in self._cells.values() if cell is not self and cell.taking(missed=primary)]
-        room = 0 if runner.slow else resources.room(sum(len(cell.connections) for cell in others if not cell.serving))
+        room = 0 if runner.slow else resources.room(sum([len(cell.connections) for cell in others if not cell.serving]))
         cold = resources.prefill.needed and resources.lender.texts.cells[self.settings.id].cold
         cells = len(others) + self._second_in_line()
         load = resources.seats(), len(self.connections), room, cold, lag_s, cells

@@ -382,8 +382,11 @@ class Node:
     def next_dispatch_at(self, now: float) -> float:
         if self.resources.loop.waiting or self.lender.waiting:
             return now
-        services = (cell.service for cell in self.cells.values() if cell.service is not None)
-        return min((service.next_dispatch_at(now) for service in services), default=inf)
+        soonest = inf
+        for cell in self.cells.values():
+            if cell.service is not None:
+                soonest = min(soonest, cell.service.next_dispatch_at(now))
+        return soonest
 
     def tick(self, now: float, elapsed_s: float) -> None:
         self._peers.tick(now, elapsed_s)

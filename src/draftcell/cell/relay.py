@@ -91,6 +91,8 @@ class Relay:
 
     def report_strays(self, now: float) -> None:
         """Each has had time to dial the primary too. It is reported for as long as a resume may take."""
+        if not self._strays:
+            return
         self._strays = {link: at for link, at in self._strays.items() if now < at + PROMISED_RESUME_S and link.host}
         for link, at in self._strays.items():
             if now > at + STRANDED_S and link not in self._numbers:

@@ -109,7 +109,7 @@ class Resources:
     moderator: Moderator | None = None
 
     def seats(self) -> int:
-        return sum(len(scheduler.seats) for scheduler in self.loop.schedulers)
+        return sum([len(scheduler.seats.by_phone) for scheduler in self.loop.schedulers])
 
     def sessions(self) -> int:
         """The seats whose turns this server's own verifier gives."""

@@ -105,14 +105,16 @@ class Replica:
         if now >= self._ask_marks_at and (primary := self._unheeded_primary(now)):
             self._ask_marks_at = now + AUDIT_S
             self.context.send(primary.name, peer.PreVote(self.context.cell, 0))
-        # A spare that is still being called needs an election too, which tells it when what it keeps has expired.
-        ageing = self.spare and (self.context.copy.table or self.context.former())
-        if not role.lost and now >= self._handover_until and not ageing:
+        if not role.lost and now >= self._handover_until and not self._ageing():
             self.election = None
             self._watch(now)
             return
         self.election = self.election or Election(self.context, self._testify, self._won)
         self.election.tick(now)
+
+    def _ageing(self) -> bool:
+        """A spare that is still being called needs an election too, which tells it when what it keeps has expired."""
+        return self.spare and bool(self.context.copy.table or self.context.former())
 
     def keep_alive(self, now: float, next_tick_at: float) -> None:
         if isinstance(self.role, Primary):
@@ -138,7 +140,9 @@ class Replica:
 
     def receive(self, sender: Member, message: peer.PeerMessage) -> None:
         role = self.role
-        if isinstance(message, peer.Beat):
+        if type(message) is peer.Write:  # as most are
+            self._from_primary(sender, message)
+        elif type(message) is peer.Beat:
             if isinstance(role, Standby):
                 role.beaten(sender, message)
         elif isinstance(message, peer.FromStandby):

@@ -36,8 +36,10 @@ class Silence:
         return limit_s(self._longest_s, self._followed_s)
 
     def exceeds(self, part: float = 1.0) -> bool:
-        """Whether the silence is past that part of its limit. It is usually far from even the least limit."""
-        return self.seconds > part * LEAST_S and self.seconds > part * self.limit_s
+        """Whether the silence is past that part of its limit. It is usually far from any limit, on one side."""
+        if self.seconds <= part * LEAST_S:
+            return False
+        return self.seconds > part * FRESH_S or self.seconds > part * self.limit_s
 
     def tick(self, elapsed_s: float) -> None:
         self.seconds += elapsed_s

@@ -97,7 +97,9 @@ class Borrower:
 
     def next_at(self, now: float) -> float:
         """When a turn may be ready to lend, or a loan will be overdue."""
-        return now if self._has_turns() else min((out.overdue_at for out in self._out.values()), default=inf)
+        if self._has_turns():
+            return now
+        return min([out.overdue_at for out in self._out.values()]) if self._out else inf
 
     def _has_turns(self) -> bool:
         scheduler = self._scheduler

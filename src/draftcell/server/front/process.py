@@ -190,9 +190,19 @@ async def run(down: socket.socket, up: socket.socket) -> None:
     loop.set_exception_handler(crash)
     phones = PhoneLinks(down, up)
     await loop.create_unix_connection(lambda: phones, sock=down)
-    while True:
-        phones.flush()
-        await asyncio.sleep(wire.until_beat_s())
+    await beat_for_ever(phones.flush)
+
+
+async def beat_for_ever(beat: Callable[[], object]) -> None:
+    """A task that slept would take two more turns of the loop for each beat, which is all that an idle front does."""
+    loop = asyncio.get_running_loop()
+
+    def again() -> None:
+        loop.call_later(wire.until_beat_s(), again)
+        beat()
+
+    again()
+    await loop.create_future()
 
 
 def main(run: Callable[..., Coroutine[None, None, None]], files: list[str]) -> None:

@@ -17,7 +17,7 @@ from draftcell.ports import Link
 from draftcell.protocol.packed import read_phone
 from draftcell.protocol.phone import Hello
 from draftcell.server.front import wire
-from draftcell.server.front.process import PhoneLinks, PhoneReceiver, ServerEnd, main
+from draftcell.server.front.process import PhoneLinks, PhoneReceiver, ServerEnd, beat_for_ever, main
 from draftcell.server.front.wire import CLOSE, MESSAGE, OPEN
 
 NAP_MS = 2
@@ -165,12 +165,13 @@ async def run(down: socket.socket, up: socket.socket, desk: socket.socket) -> No
             end = WorkerEnd(front, number[0], theirs, ours)
             joining[end.number] = loop.create_task(loop.create_unix_connection(lambda: end, sock=theirs))
 
-    loop.add_reader(desk.fileno(), join)
-    while True:
+    def beat() -> None:
         front.flush()
         for end in front.ends.values():
             end.flush()
-        await asyncio.sleep(wire.until_beat_s())
+
+    loop.add_reader(desk.fileno(), join)
+    await beat_for_ever(beat)
 
 
 if __name__ == "__main__":
