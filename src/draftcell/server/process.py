@@ -21,7 +21,6 @@ from draftcell.models.absent import NoVerifier
 from draftcell.models.base import Job, Verified, Verifier
 from draftcell.models.load import files_for_phones
 from draftcell.net.clock import RealClock
-from draftcell.net.huge_pages import keep_heap_in_huge_pages
 from draftcell.net.process import tune_interpreter
 from draftcell.net.websocket import WebSocketNetwork, listen
 from draftcell.net.wheel import Wheel
@@ -125,7 +124,6 @@ async def run_alone(config: Config, keeper: Keeper, signals: Signals) -> None:
         job = "running as a site disk" if disk_only else f"listening for phones at {fleet.phone_url(config.server)}"
         logger.info("%s: %s", launch.name, job)
         tune_interpreter()
-        keep_heap_in_huge_pages()
         signals.catch(signal.SIGINT)
         await until_stopped(launch.name, node, keeper.obey, signals)
 

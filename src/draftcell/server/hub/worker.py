@@ -20,7 +20,6 @@ from draftcell.disk.folder import DataFolder, FolderPart
 from draftcell.editions.denials import DenyList
 from draftcell.models.base import RequestReader, Verified
 from draftcell.models.load import STAND_IN, load_verifier
-from draftcell.net.huge_pages import keep_heap_in_huge_pages
 from draftcell.net.process import crash, tune_interpreter
 from draftcell.net.security import Security
 from draftcell.net.wheel import Wheel
@@ -138,7 +137,6 @@ class HubWorker:
         self._stack.push_async_callback(runner.cleanup)
         asyncio.get_running_loop().add_reader(self._desk, self._take_call, cast("web.Server", runner.server))
         tune_interpreter()
-        keep_heap_in_huge_pages()
 
     def published(self, files: dict[str, File]) -> None:
         self._parent.files = files
