@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from draftcell.engine.planner import BatchPlanner
 from draftcell.engine.prefill.cache import Space
-from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan, Rank
+from draftcell.protocol.lending import Borrow, Excerpt, Lent, Loan, Rank, Warm
 from draftcell.protocol.phone import Request
 
 
@@ -69,3 +69,13 @@ def test_a_late_loan_of_the_last_primary_sends_back_none_of_the_new_ones():
     desk.lender.borrowed("s1", borrow(0, 2, b"a"))
     desk.lender.borrowed("s0", borrow(0, 1, b"a"))
     assert (desk.lender.due, desk.sent) == (2, [])
+
+
+@pytest.mark.parametrize(("epoch", "silent_s", "checked"), [(7, 0, False), (7, 2, False), (7, 3, True), (8, 0, True)])
+def test_a_loan_that_a_cut_held_up_is_sent_back_while_a_later_primary_polls(epoch, silent_s, checked):
+    desk, loan = Desk(), borrow(0, epoch, b"a")
+    desk.lender.stock(Warm(0, (8 << 32) + 5, [], [], 0, False), 0, working=True, leaving=False)
+    for second in range(silent_s):
+        desk.lender.texts.tick(desk.world.now + second)
+    desk.lender.borrowed("s0", loan)
+    assert (desk.lender.due, desk.sent) == ((1, []) if checked else (0, [Lent(0, loan.serial, [], [])]))

@@ -16,6 +16,7 @@ from draftcell.sessions.running_hash import hash_at, hash_of
 from draftcell.sessions.session import TOKEN_BYTES, Session
 
 KEPT_SWEEPS = 20  # with no poll and no loan. They are counted, since a pause or a jump of the clock says nothing.
+POLLED_SWEEPS = 2  # since its last poll, for which a primary is taken to lead its cell
 LIVE_S = 3.0  # after a turn that only this verifier could give, or a last one, which a new primary may ask for again
 MOST_TEXTS = 3 * MAX_SEATS  # for one cell
 
@@ -111,6 +112,14 @@ class GuestTexts:
             session: (len(text.tokens), text.missing(), text.rank if queue.holds(text) or text in held else Rank.NONE)
             for session, text in guest.texts.items()
         }
+
+    def succeeded(self, cell: int, serial: int) -> bool:
+        """Whether a later primary than that loan's is polling. A cut can hold a loan up until long after its repair.
+
+        Serials and polls begin with the epoch. An old poll does not count, since a restored store can lower the epoch.
+        """
+        guest = self.cells[cell]
+        return guest.poll >> 32 > serial >> 32 and self._sweeps - guest.swept <= POLLED_SWEEPS
 
     def _set_sessions(self, guest: GuestCell, sessions: int) -> None:
         self.sessions += sessions - guest.sessions

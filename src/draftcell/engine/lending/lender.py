@@ -155,6 +155,9 @@ class Lender:
     def borrowed(self, server: str, borrow: Borrow, began: Sequence[Container[bytes]] | None = None) -> None:
         """Without lending, only sessions that `began` in a cell which this server has led ever since are checked."""
         now = self._clock.time()
+        if self.texts.succeeded(borrow.cell, borrow.serial):
+            self._send(server, Lent(borrow.cell, borrow.serial, [], []))
+            return
         self._return_outdated(server, borrow)
         loans: list[Guest | None] = []
         for loan in borrow.loans:
