@@ -58,6 +58,5 @@ def test_three_stations_with_no_verifier_find_three_standbys_each():
     assert not run_seed(207100483, only="zones").failures
 
 
-@pytest.mark.xfail(strict=True, raises=LateError, reason="seeds-that-still-fail.md")
 def test_a_cell_goes_on_without_one_server_after_its_only_listed_standby_was_wiped_in_an_outage_of_the_store():
     keep_their_times({320000105: "first"})

@@ -61,8 +61,7 @@ class Census:
             return
         if self._called_at is None or self._called_at <= self._after:
             self._poll, self._called_at, self._repeat_at, self._present = self._poll - 1, now, now, set()
-        awaited = self.awaited
-        ignored = now > self._called_at + ABSENT_S + self._context.longest_round_trip_s(awaited)
+        awaited, ignored = self.awaited, self.ignored(now)
         if not awaited or (len(awaited) == 1 and silent is not None and self._present and (unmerged or ignored)):
             self.left_out, self._off_site = (*awaited, *self._off_site), ()
             self.present = tuple(member for name, member in self._merged.items() if name in self._present)
@@ -72,6 +71,12 @@ class Census:
             self._repeat_at = now + HEARTBEAT_S
             for name in filter(self._merged.__contains__, awaited):
                 self._context.send(name, PreVote(self._context.cell, self._poll))
+
+    def ignored(self, now: float) -> bool:
+        """Whether a roll call is under way, and those who have not answered it have had their time."""
+        if self._called_at is None:
+            return False
+        return now > self._called_at + ABSENT_S + self._context.longest_round_trip_s(self.awaited)
 
     def merged(self, member: Member) -> None:
         if self._merged.get(member.name) != member:

@@ -305,10 +305,14 @@ class Primary:
             self.census.want(after, now, self._silent if self.membership.answered and not self._on_site else None)
 
     def _silent(self, name: str) -> bool:
-        """One that the claim went without has had its time."""
+        """One that the claim went without has had its time.
+
+        One that was merged and is no longer followed is sent only the roll call, and so is judged by that.
+        """
+        now = self._context.clock.time()
         if (follower := self.in_sync.followers.get(name)) is None:
-            return False
-        quiet_s = self._context.clock.time() - follower.heard_at - self._context.longest_round_trip_s([name])
+            return name in self.census.awaited and self.census.ignored(now)
+        quiet_s = now - follower.heard_at - self._context.longest_round_trip_s([name])
         return quiet_s > ABSENT_S or (follower.member is None and name in self.doubt.missing)
 
     def _blocked_at(self, before: float) -> float | None:
