@@ -56,3 +56,26 @@ def test_but_a_drain_that_outlasts_the_time_for_replies_is_caught(monkeypatch):
     monkeypatch.setattr(switching, "REPLIES_END_WITHIN_S", 20)
     with pytest.raises(LateError, match="the replies of a drained engine to end"):
         drain_the_pilot_once(sim, monkeypatch)
+
+
+def meet_other_faults_with_the_pilot(kind, sim, monkeypatch):
+    """Its home has met a fault of that kind, from which only a drain comes back."""
+    pilot_at(sim, "s0")
+    sim.run_until(lambda: events(sim, "ack"), 120, "a reply of the pilot's model", step_s=0.25)
+    repair = sim.faults.inject(kind, sim.machines["s0"])
+    if kind == "drain":
+        repair()
+    sim.run_until(lambda: sim.serving() and sim.primary().name != "s0", 10, "the cell to leave")
+    monkeypatch.setattr("draftcell.lab.sim.strikes.ONE_AT_A_TIME", ["drop_phones"])
+    began_s = sim.now_s
+    Strikes(sim, Custody(sim, sound=True), random.Random(1), Counter(), len).one_at_a_time()
+    return sim.now_s - began_s
+
+
+def test_nor_is_it_after_a_later_fault_while_that_drain_goes_on(monkeypatch):
+    assert meet_other_faults_with_the_pilot("drain", one_long_reply_at_a_time(), monkeypatch) > 40
+
+
+def test_but_a_pilots_cell_that_stays_away_with_no_drain_is_caught(monkeypatch):
+    with pytest.raises(LateError, match="had waited 30 s for every cell to be whole and at home"):
+        meet_other_faults_with_the_pilot("kill", one_long_reply_at_a_time(), monkeypatch)

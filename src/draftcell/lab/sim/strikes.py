@@ -86,7 +86,7 @@ class Strikes:
             if kind in FORGETFUL and not cached and rng.random() < 0.3:
                 self._strike("power_cut", for_s)
             trial.run_for(for_s + 1)
-            if kind == "drain" and trial.fleet.pilot is not None:
+            if trial.fleet.pilot is not None:  # the drain may be the last fault's, if its cell left only afterwards
                 switching.run_out(trial)
             trial.settle()
             trial.run_for(rng.uniform(3, 5))  # for the phones to open their spare links again
