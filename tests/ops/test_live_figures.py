@@ -163,9 +163,9 @@ def test_an_outage_is_timed_from_the_last_service_that_anybody_saw(steps, waits)
     assert shown(*steps)["waits"] == waits
 
 
-def sampled(sim, machine):
+def sampled(sim, machine, live=None):
     """A server's live figures, and a function that lets seconds pass."""
-    live = Live(machine.node)
+    live = live or Live(machine.node)
     live._time = sim.world.time
 
     def watch(seconds):
@@ -216,3 +216,24 @@ def test_riders_with_no_first_token_are_listed_and_raise_no_alert_for_a_long_wai
     assert len(refused) == view.unanswered > 0
     assert min(phone.wait_s for phone in refused) > 5
     assert max(sample.wait_s for sample in view.samples) < 2
+
+
+def test_a_wait_is_not_exported_while_its_server_may_have_been_succeeded():
+    async def waits_s():
+        sim = running({"count": 3, "reply_tokens": 3000}, for_s=3)
+        primary, *standbys = sim.members()
+        live = Live(primary.node)
+        watch = sampled(sim, primary, live)
+
+        def after(seconds):
+            watch(seconds)
+            return live.longest_wait_s(primary.node.cells[0])
+
+        after(2)
+        starts = [sim.faults.inject("kill", machine) for machine in standbys]
+        dark_s = after(8)
+        starts[0]()
+        return dark_s, after(4)
+
+    dark_s, served_again_s = asyncio.run(waits_s())
+    assert dark_s < 2 and served_again_s > 7

@@ -12,6 +12,7 @@ from draftcell.pool.forecast import (
     Loss,
     failover_s,
     hosting,
+    loan_s,
     may_host,
     most_sessions,
     prefill_rate,
@@ -82,3 +83,14 @@ def test_a_verifier_that_mostly_prefills_counts_as_slower_until_it_is_full():
             pace.review(1)
         after = [turn_s(pace.speed, sessions) for sessions in (100, 2000)]
         assert after == pytest.approx([before[0] + longer_s, before[1]], abs=0.001)
+
+
+@pytest.mark.parametrize(
+    ("guests", "sessions", "round_s", "added_s"),
+    [(0, 5, 0.0, 0.04), (0, 6, 0.0, 0.09), (2, 6, 0.0, 0.07), (4, 6, 0.0, 0.05), (0, 100, 0.5, 0.39)],
+)
+def test_a_loan_costs_a_roomy_helper_one_batch_and_any_other_most_for_its_first_guests(
+    guests, sessions, round_s, added_s
+):
+    eight_slots = Speed(0.04, 0.11, turns_s=200, tokens_s=1000)
+    assert loan_s(eight_slots, 0.01, guests, sessions, round_s) == pytest.approx(added_s)
