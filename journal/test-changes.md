@@ -798,3 +798,16 @@ The test of the rule for a slow home is restored.
 | An age that is passed on twice | **Changed.** It had a last hearer whose date was far ahead, and expected no effect. It now expects none if dates agree or each hearer is behind, and a greater age if a hearer is ahead. |
 
 Eleven faults were planted in the new code and in 0b9917e3, one at a time. Two were missed at first, and tests were mended until each was caught.
+
+## A reading of 4b671671 and 6a354701
+
+A tester who wrote neither read both, and planted faults in the source. Both changes were right, and each had dropped the only check of a rule among the tests that were run. Those rules now have tests of their own.
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| 4b671671 | The alert for a long wait | **Looser.** It still wants the alert quiet before the trouble and firing after it, and the other alerts are judged as before. But it no longer shows that a server exports no wait while it cannot be sure that it leads. This was read, and not run with a real fleet. With that rule taken out, all of `tests/ops/test_live_figures.py` passed. It now has the case in virtual time, which fails without the rule. |
+| 6a354701 | Whole copies and a quiet helper | The count is right, and as exact as before. A move must leave the helper's turn and its loan under the home's turn, which gives 8 with a loan of one batch and 6 with two. It fails if a move counts once, or if a roomy helper's loan is free. **But the 6 was also what tested the extra price of a helper's first guests.** With that price at zero, `tests/pool` failed before 16bda739 and passed after. `tests/pool/test_forecast.py` now has a table of a loan's price, three of whose rows fail for that fault. |
+
+## A drain that outlasts its fault
+
+`chaos` now waits for a drained pilot's replies after any fault, and not only after the drain, before it counts a cell's 30 s to go home. [The seed and the planted fault](bugs/seeds-that-still-fail.md#the-last-sweep-of-070) are with the other seeds. Seed 320000105 is no longer an expected failure.

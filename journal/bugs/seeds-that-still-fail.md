@@ -19,12 +19,13 @@ These fail at 44cbeef1. Time ran out before any fix was tried. The causes come f
 | 302000019 `models`, at 8bbed455 | The same | [A false alarm](#traced-for-070), which is mended. The row above looks alike, but was not replayed. 60005946 and 82000005 passed at that commit, with no fix. |
 | 311000031 `hub`, at 80c575f0 | A wait of 2.9 s | [A new primary gave up a host too soon.](#traced-for-070) It is fixed. At 37aff5e9 the run had shifted, and had a wait of 2.2 s with the next row's cause. |
 | 311000229 `hub`, at 80c575f0 | A wait of 2.2 s | [A busy worker passes for a late helper.](#a-busy-worker-passes-for-a-late-helper) It is fixed. |
-| 320000105 `first`, at 04ad1a8d | A cell stood still for 10 s, though it lacked only one server | Its only listed standby was wiped at the end of an outage of the store, after an edit of the fleet. The primary then waited for the copy of an isolated server, while a new candidate caught up 25 times a second. It went on when that server returned. Not traced further, and open. |
-| 321000137 and 321000255 `third`, at 04ad1a8d | Waits of 2.1 and 2.3 s | Not traced |
-| 321000199 `models` and 321000616 `second` | Not home in 30 s | Not traced |
-| 321000268 and 321000471 `notices` | A cell showed no token | Not traced. It may be [the worker that is passed over](#a-worker-that-wants-over-half-of-the-cache). |
-| 321000639 `zones` | A server checked text that was long saved | Not traced. It is a rule of the bench, which [running ahead](../running-ahead.md#what-went-wrong) has broken before. |
-| 321000781 `zones` | No share for 2.1 s | Not traced |
+| 320000105 `first`, at 04ad1a8d | A cell stood still for 10 s, though it lacked only one server | [Its primary never took an unfollowed spare for silent.](#the-last-sweep-of-070) It is fixed. |
+| 321000639 `zones` | A server checked text that was long saved | [A deposed primary's loan came 12.6 s late.](#the-last-sweep-of-070) It is fixed, and no token was wrong. |
+| 321000199 `models` | Not home in 30 s | [A false alarm](#the-last-sweep-of-070), which is mended |
+| 321000781 `zones` | No share for 2.1 s | [Idle links were still clogged by a cut that had ended.](idle-link-stays-clogged.md) |
+| 321000137 and 321000255 `third` | Waits of 2.1 and 2.3 s | [Each waited for a slow prefill.](#traced-and-left-open) They are open. |
+| 321000616 `second` | Not home in 30 s | [The move was held, since it would have broken the 2 s.](#traced-and-left-open) |
+| 321000268 and 321000471 `notices` | A cell showed no token | [Other cells took its heirs' room, or its worker's prefill.](#traced-and-left-open) They are open. |
 | 311000987 `sited`, at 80c575f0 | A record listed a server that lacked shown tokens | [A false alarm](stale-start-expires-in-doubt.md), which is mended |
 | 311000835 `first`, at 80c575f0 | Text expired early | [An ack was held, and a clock was fast.](held-ack-expires-early.md) It is fixed. |
 | 311000690 `notices`, at 80c575f0 | A cell showed no token | [A worker that wants over half of the cache is passed over.](#a-worker-that-wants-over-half-of-the-cache) It is open. |
@@ -52,6 +53,34 @@ Each was replayed at d7f0669c, and passes there with its fix. Each has a script 
 | 311000257 | A call to publish waits up to 3 s for the notice's prefill. Two calls were cut short by handovers and made again, and took 6.3 and 5.9 s. | A notice that phones already have is not waited for. | `test_notices.py` |
 | 311000833 | The simulator looks for each cell's primary every 0.25 s. A successor's first batch came before that look, and so passed for a helper's. | The note is dated at the look before. The checker is as it was. | `test_judging_changes_of_model.py` |
 | 302000019 | The drained home was one of a pilot's two servers, so it rightly stayed until the pilot's replies had ended. The cell's 30 s to go home were counted from the fault's end. | They count from the end of those replies, as they already did after a storm. Every wait is judged meanwhile. | The same |
+
+## The last sweep of 0.7.0
+
+All nine seeds of the sweep at 04ad1a8d still failed in the same way at d17fae9c. These three pass with their fixes, and each has a test that fails without it.
+
+**321000639: a loan from long ago.** Running ahead was suspected, and had no part in it: it had no room in that fleet, and the check was a planned one. The primary lent two turns just as its zone was cut off, at 20.5 s. The cut ended at 27.2 s, but TCP's next retry came only at 33.1 s. The helper had been polled by the next primary for at least 9 s, and still took those loans.
+Its answer went to a server that no longer led, so no phone could be shown it. The cost was a slot, and the cached text after that position.
+
+The judge could have allowed twice a cut's length for the news, and not 5 s. But the helper had the news, so it was the helper that changed. It sends back a loan of an earlier epoch than its last poll's, if that poll was within 2 to 3 s. An older poll does not count, since a restored store can lower the epoch. `tests/core/test_busy_helpers.py` has both cases.
+
+**320000105: a spare that nobody called.** The only listed standby was wiped while the store was in doubt, so the primary needed a census. One server was isolated. A primary whose census lacks just one silent server steps down, since a recovery may go on without it.
+But it judged silence by its followers. That server had been merged earlier in the epoch, and three others stood before it, so it was sent only the roll call and was never a follower. It now counts as silent once it has ignored the roll call for 1 s. The cell is then served 3.1 s after the store's return, in doubt of that server, where it stood still for as long as the server was away. `tests/sim/test_roll_calls.py` has it.
+
+The candidate that caught up 25 times a second was a false lead. It had offered its copy, and an offer counts as merged only once a write is released, so it was merged again at every review until then. That stops with the stall, and was left alone. A short script with an added server and a store's outage did not reproduce it.
+
+**321000199: a drain that outlasted its fault.** A pilot's home was drained for 0.3 s. When the judge looked, 1 s later, the cell had not yet left, so it passed for settled and the next fault came. The home then rightly stayed to finish the pilot's replies, but the judge waited for such replies only straight after a drain. It now does so after any fault of a fleet with a pilot. The faults come as they did, and every wait is judged meanwhile. `tests/sim/test_judging_changes_of_model.py` has the case, and a home that stays away with no drain, which is still caught.
+
+## Traced and left open
+
+The first four have a verifier that prefills 500 tokens a second, and a cache of 4,000 or 8,000 tokens. No fix was tried, since each changes admission or the order of prefill for every fleet.
+
+| Seed | What happened | What a fix would need |
+| --- | --- | --- |
+| 321000137 | After a takeover from a stuttering primary, a session was shown tokens, and its cached text then lacked 8. That was too many for a check to prefill, so it was queued. Three texts that lacked 600 tokens in all were queued 0.13 s later, and went first. | The text keeps its resume's deadline after it has been served. But even its turn's deadline was later than theirs, so a few tokens must also be able to pass a long text. |
+| 321000255 | The cache was full of running texts, and one of 249 tokens was dropped for another whose phone was waiting. That was noticed only at its next turn, 1.2 s after its last, and its prefill took 0.8 s more. | A running text must not be dropped unless it can be prefilled again within its wait. Why the cache was overfull was not traced. |
+| 321000268 | A station's only rider needed 1,207 tokens. Its own worker had that room from 1.8 s on. But the limit that keeps room for its text after a failover was under 900 tokens at every later look, while a hub's four cells went on admitting. | A cell with no reply needs a place in line for the whole pool's room. It is not the worker that wants over half of a cache, as was guessed. |
+| 321000471 | A cell's only rider shared a worker with a cell of 14. Of her 22 refusals, 19 were for its line of prompts. She could join only a line of under 0.6 s, and the other cell's prompts and notices kept it longer. She had a seat at 25.3 s, and was still being prefilled when the run ended at 33.5 s. | The seat that a long wait is owed is counted by cell, and a cell that admits nobody never comes to owe one. |
+| 321000616 | A cell of 390 phones had batches of 120 ms, syncs of 50 ms and round trips of about 140 ms. A move home was expected to make phones wait 2.1 to 2.3 s, so it was held, and the cell was served meanwhile. The move alone took about 1.4 s of that, so the cell did not thin itself either. | Nothing, if the forecast is right. The judge expects every cell home, and was left so. |
 
 ## A worker that wants over half of the cache
 
