@@ -702,7 +702,7 @@ These are behind the first two groups of [the known issues](../docs/known-issues
 | [Two etcds](bugs/two-primaries-unseen.md), [an earlier notice](bugs/replaced-notice-in-doubt.md), [a restored site](bugs/restored-site-serves-erased-text.md), [a missed upgrade](bugs/site-that-missed-an-upgrade.md), [an unread file](bugs/erasure-takes-unread-files.md), [a flood and a feigned signal](bugs/strangers-stall-a-cell.md) | Each holds. |
 | [A second text](bugs/copy-left-by-a-move.md) | It holds while a cell is silent. Otherwise the search is a matter of cost, as the list says. |
 | [Later replies are taken](bugs/erasure-takes-later-replies.md#what-is-left) | It holds if the whole fleet loses power, and for events that are too close. **It does not if only the cell's servers do.** They alone are told the stopwatches, but one reading dates all later sessions. Any other server that stayed up could have kept one, and it differs between the two histories. |
-| [A second retention](bugs/age-starts-again.md) | It holds for the upgrade, and until the sleepers reach the store. **It does not afterwards.** The edit that removes a cell could start a lease, which gives just the "at least" that is needed, with no date. And births can now tell the replies from before a removal from those after it, so a late note could be applied as a late erasure is. |
+| [A second retention](bugs/age-starts-again.md) | It holds for the upgrade, and until the sleepers reach the store. **It does not afterwards.** The edit that removes a cell could start a lease, which gives just the "at least" that is needed, with no date. And births can now tell the replies from before a removal from those after it, so a late note could be applied as a late erasure is. That has [since been tried](bugs/age-starts-again.md#a-lease-from-the-removal), and loses saved replies. |
 | [A full disk](bugs/full-disk-keeps-expired-text.md#what-is-left) | **It overlooks two choices,** in saying that the file can only be deleted or kept. Each session has its own frames, and overwriting those in place needs no room, except on a file system that copies on write. Or a server could set room aside beforehand, and free it for one compaction. A folder from before 0.5.0 that is already full has no such room. The first choice has [since been built](bugs/full-disk-keeps-expired-text.md#zeros-in-place). |
 
 ## Tests that planted an erasure older than the store's last reading

@@ -1,6 +1,6 @@
 # Text can outlast its retention although some disks saw the time pass
 
-State: the first case is fixed; the other two are impossible to end
+State: the first case is fixed; the other two are impossible to end, though a new mechanism could make the second rarer
 
 Found by: the simulator's random faults, and the model of saved state
 
@@ -44,11 +44,11 @@ For the second, take two histories. In one, a cell's servers sleep for 20 minute
 The sleepers have the same memory and disks in both, and receive the same messages. In the second they must resume every reply within 5 s, so they do in the first. A wait for the others, or for the store, would stop that cell too.
 If all of them slept, as in the test, even the store has only the same two editions, and nothing but dates says how far apart those were.
 
-Once they have served, a note that comes later cannot be applied, since it would take the replies of that time.
+News that comes later does not help: they have served the text by then, and the store can stay away for a retention. [A lease](#a-lease-from-the-removal) was tried.
 
 For the third, 0.4.0 saved an erasure as a second of one clock. A folder on unrelated lines has the same bytes whether its session began before that or after. Deleting it loses a saved reply in the second history, and no wait brings the order.
 
-So the promises [assume](../../docs/promises.md#what-is-assumed) that such a cell is put back under a new id, and that the last erasures of 0.4.0 are repeated.
+So the promises [assume](../../docs/promises.md#what-is-assumed) that such a cell is put back under a new id, and that the last erasures of 0.4.0 are repeated. A new id keeps the old sessions from being served once the sleepers hear of it. They still leave those disks only a retention later.
 
 ## The tests
 
@@ -62,3 +62,26 @@ That is why a census wants notes from all but one of the record's servers, and t
 
 `apply --deleting CELL` could also erase the cell, as `erase` does a rider. That was weighed, and not built. An erasure names one rider, so every session and every file would need a new field for the cell's erasures.
 It would end the promise that a cell which is put back within `retention_s` keeps its sessions. And the sleepers would still serve until they heard of it.
+
+## A lease from the removal
+
+A review saw that the argument ends where the sleepers reach the store. The edit that removes a cell could start a lease in etcd, and once that was a retention old, servers could delete each session whose [birth](../stopwatches.md) came before it.
+An erasure works just so. [A script](age-starts-again.py) therefore tries the idea in the simulator, with an erasure of each rider whose lease began at the removal. All servers sleep for 70 s, and the retention is 60 s. One run each:
+
+| After they wake | As it is | With the lease |
+| --- | --- | --- |
+| The store is up: the old text has left every disk after | 62 s | **1 s** |
+| The store is down: it has left after | 62 s | 62 s |
+| The store is down: it is served | Yes | Yes |
+| A rider resumes an old reply and is shown all 900 tokens. Then the store returns. | 900 are kept | **None is kept** |
+| A newcomer gets a reply. Then the power fails, and the store is back with it. | It is kept | **It is lost** |
+
+With a new id and no lease, the old text left after 61 s.
+
+So the lease mends the common case, in which the store is up, and cannot end the bug. It also loses tokens that were saved after the cell was put back: a birth does not say that a reply is in use, and no stopwatch outlasts a power cut.
+That is [the erasure's known loss](erasure-takes-later-replies.md#what-is-left), but for all riders of a cell, and none of them asked for it.
+
+A form that loses nothing seems possible, and was not built. The edition that puts the cell back would say that the lease had run out. Each primary would remember its second at its last reading of the store before the removal, and raise its marks to there, which spares whatever was used since.
+That needs a lease, a new saved field in every edition, and a new way to raise a mark. It would still miss the second and third rows, a sleeper that restarts, the sessions of the last seconds before the sleep, and any removal during which etcd changed its leader.
+
+Neither was adopted. Losing a saved reply is worse than keeping text, and what stays is no more than if the cell had only slept and never been removed.
