@@ -4,7 +4,7 @@
 
 After [calm servers](calm-servers.md), four goals for CPU were still missed. As parts of 0.6.0's CPU for a token, `hub` took 1.04 (goal 0.75), `rush-hour` 0.98 (0.8) and `uneven-line` 0.93 (0.6). An idle server took 4% of a core (3%).
 
-**None of them was shown to be met here.** An idle server takes about a sixth less. The other three gained a few percent at most, and were not measured against 0.6.0 again.
+**None of them was shown to be met here.** An idle server takes about a sixth less. The other three gained a few percent at most, and were not measured against 0.6.0 again. [A second search](#a-second-search-line-by-line) found a few percent more.
 
 ## How it was measured
 
@@ -65,6 +65,56 @@ So it gains between 3% and 16% of that process, and a tenth of the primary at mo
 - **A profiler that samples at the kernel's tick misleads for an idle server.** Its wake-ups keep to the date's tenths of a second, so the samples fall at the same few places in each. That showed the reviews as a third of its CPU, as e4de650b says, and that of engines as 8%. Making the latter rare gained about 1%. `py-spy` has its own timer.
 - **Fewer calls can make a test late.** One of a starved hub failed, since a wait was now 0.97 s at a tick where it had been 1.2. A bogged primary handed over only from 1 s, and its next tick came 1.4 s later.
   The older code failed too, at two of five other speeds. The rule now allows for the next tick's lateness, and passes at all of them.
+
+## A second search: line by line
+
+The next try went through a turn, a message between servers and an idle tick, and removed work without changing any decision. **It gained 3% to 5%, and the three busy goals are still missed.** An idle server is now at its goal of 3% of a core, on one side or the other as the host's load changes.
+
+### How it was measured
+
+The virtual machine has no counters of instructions, and the same run took 22% to 33% of a core as its neighbours came and went. So two versions ran at the same time on the same three cores, and CPU was read from the scheduler's counts over 15 to 20 s.
+Two copies of one version then differed by 2%, so no single pair shows a smaller gain. The scenarios were cut to fit:
+
+- *Rush* is `rush-hour` with 400 phones and batches of 43. Both primaries shared one core, with their fronts and writers.
+- *Line* is four stations of `uneven-line`, with 70, 20, 20 and 20 phones. Its cores were full, so its goodput varied from 1,700 to 2,600 tokens/s, and it is the least sure of the three.
+- *Idle* is twelve servers with twelve cells and no phones.
+
+No hub was measured. Six simulated runs, two of them with faults, gave the same history before and after, byte for byte.
+
+| CPU for a token, or in all if idle | As a part of the code before | As a part of 0.6.0's | Goal |
+| --- | --- | --- | --- |
+| Rush, its primary | 0.97; 0.97 | 1.01; 1.00; 1.02 | **0.8** |
+| Line, all servers | 0.96; 0.96 | 0.93; 0.93; 0.95 | **0.6** |
+| Idle | 0.94; 0.96 | 0.40; 0.39; 0.40 | |
+| Idle, in percent of a core | 3.05 for 3.25; 3.01 for 3.14 | 2.70 for 6.76; 2.78 for 7.06; 2.74 for 6.82 | 3 |
+
+On a host where 0.6.0 idles at 8%, that ratio gives 3.2%.
+
+### What each change gained
+
+Each figure is from one pair, so it is no surer than the 2% above.
+
+| Change | Gain |
+| --- | --- |
+| Drafts, writes, confirmations and beats are looked for first, by their exact types (947bcc85). `isinstance(message, Ask \| Resume)` had built a union for every draft. | 2.4% of rush's main process |
+| Fewer calls for each turn and batch (8dc4740e): a chain that the text has left is dropped at once, a batch's pieces join the write together, and comparisons replace `min` and `max` | With the first, 4.1% |
+| Shorter ticks for cells that a server is only a spare of, and a front that beats from a timer and not from a task (5cca53b2) | An idle front went from 0.15% of a core to 0.11%. The ticks were not measured alone. |
+
+### What was left out
+
+**The heap in huge pages** (ee7a7db2), which a thread asked for with `MADV_COLLAPSE` wherever a page was nine tenths full. Rush's main process gained 0.5%, 3.8% and 3.9%, and an idle one 0.5%.
+With the whole heap collapsed from outside, rush's gained 4.1%, 0% and 7.2%, and an idle one 5.5%. So it is worth about 3% of a main process. It cost each server a thread, and 0.1 s of CPU soon after its start, and would meet no goal.
+
+**Asking for the quorum only once the primary's own disk has synced.** It saves one short count in some writes. But the rule for an ack was then in two places, and a test that plants a bug in one of them would have had no effect.
+
+### Why so little
+
+- **A turn has grown little since 0.6.0.** In the simulator, `rush-hour`'s three servers ran 8.9 million bytecodes and 226,000 calls a second, against 8.2 million and 213,000. No function of the primary has over 5% of them.
+- **Over a third of the main process is spent once a batch or once a tick,** by the difference between 600 phones and 400. That code is always cold.
+- **The front has one system call for each frame,** and 7% more for its naps. The kernel is 58% of it, and its own bytecode 5%.
+- **An idle server wakes 58 times a second,** where 0.6.0 woke 147 times. Of its main process, ticks are about 31%, its peers' messages 24%, and its own heartbeats 6%. Fewer ticks for an empty cell might save a tenth, but would shift every simulated run.
+
+I guessed that waking from a halted core made Python slow. A process that spun on the same core at the lowest priority made no difference that three pairs could show.
 
 ## What is left
 
