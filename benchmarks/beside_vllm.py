@@ -4,8 +4,8 @@
     python benchmarks/beside_vllm.py samples questions.txt corpus.jsonl      # once
     taskset -c 0-5 python benchmarks/beside_vllm.py compare questions.txt --corpus corpus.jsonl
 
-Put the `vllm` command on PATH. `vllm serve`, a cell with no drafts and a cell that guesses all start, and then take
-turns with the same questions, since a machine's speed drifts by more than they differ.
+Put the `vllm` command on PATH. `vllm serve`, a cell with no drafts and a cell that guesses start one after another, and
+then take turns with the same questions, since a machine's speed drifts by more than they differ.
 Each engine has a thread on every core but one, as `vllm serve` chooses for itself, and the riders and all other
 processes share those cores. A cell also needs a standby, whose vLLM checks nothing but prefills what a failover would
 need. It has the lower half of the cores, as on a second machine, and `vllm serve` leaves those unused.
@@ -35,6 +35,7 @@ from dialogues import SYSTEM
 
 from draftcell.lab.cluster.processes import DRAFTCELL, LOOPBACK, Children, LabProcess, Ports
 from draftcell.models.load import load_text
+from draftcell.models.real.files import ModelFiles
 from draftcell.models.text import Text
 from draftcell.models.vllm.process import USUAL, find_python
 from draftcell.settings import CellSettings, Fleet, ModelSettings, ServerSettings, save_fleet
@@ -141,8 +142,6 @@ async def ready(contender: Contender, setup: Setup) -> None:
 async def take_turns(contenders: list[Contender], setup: Setup, questions: Path) -> None:
     """Each goes first in turn."""
     text, unsampled = load_text(setup.model), questions.read_text().splitlines()[SAMPLED:]
-    for contender in contenders:
-        await ready(contender, setup)
     turns = list(itertools.product(range(setup.rounds), setup.riders))
     for number, (first, riders) in enumerate(turns):
         for place in range(len(contenders)):
@@ -203,11 +202,13 @@ def connect(port: int) -> openai.AsyncOpenAI:
 
 
 def start_vllm(setup: Setup, children: Children, ports: Ports) -> Contender:
-    """`vllm serve`, with its own defaults but for the sizes. It gets the huge pages that a cell's vLLM has."""
+    """`vllm serve`, with its own defaults but for the sizes. It gets the same files and huge pages as a cell."""
+    (files := ModelFiles(setup.model)).fetch_weights()
+    model = "--model", files.folder, "--served-model-name", setup.model
     variables = "VLLM_NO_USAGE_STATS=1", f"GLIBC_TUNABLES={USUAL['GLIBC_TUNABLES']}"
     sizes = "--max-model-len", CONTEXT_TOKENS, "--kv-cache-memory-bytes", CACHE_MB * 2**20
     address = "--host", LOOPBACK, "--port", (port := next(ports))
-    command = find_python(ModelSettings()), "-m", SERVE, "--model", setup.model, *address, *sizes, *setup.vllm_arg
+    command = find_python(ModelSettings()), "-m", SERVE, *model, *address, *sizes, *setup.vllm_arg
     return Contender("vllm serve", connect(port), [children.start("vllm", "env", *variables, *command)])
 
 
@@ -230,13 +231,18 @@ async def corpus_loaded(cell: Contender) -> None:
 async def compare(questions: Path, *, corpus: Path | None = None, setup: Setup = Setup()) -> None:  # noqa: B008
     """Prints every turn, and then the cells' tokens a second over those of `vllm serve` in the same round."""
     async with workplace(setup) as (folder, children, ports), AsyncExitStack() as stack:
-        baseline = start_vllm(setup, children, ports)
-        cells = [start_cell(setup, None, folder / "cell", children, ports)]
-        if corpus is not None:
-            cells.append(start_cell(setup, corpus, folder / "guessing", children, ports))
-            await corpus_loaded(cells[-1])
-        for contender in (baseline, *cells):
+
+        async def started(contender: Contender) -> Contender:
+            """Waits for it, since two engines that start on the same cores hold each other up for minutes."""
             await stack.enter_async_context(contender.sdk)
+            await ready(contender, setup)
+            return contender
+
+        baseline = await started(start_vllm(setup, children, ports))
+        cells = [await started(start_cell(setup, None, folder / "cell", children, ports))]
+        if corpus is not None:
+            cells.append(await started(start_cell(setup, corpus, folder / "guessing", children, ports)))
+            await corpus_loaded(cells[-1])
         await take_turns([baseline, *cells], setup, questions)
     for cell in cells:
         report(baseline, cell)
