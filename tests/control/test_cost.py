@@ -61,3 +61,53 @@ def test_one_slow_batch_of_two_is_not_multiplied_into_a_full_batch_that_is_slowe
     for sequences, seconds in [(1, 0.2), (16, 0.6), *[(1, 0.05)] * 5, (2, 0.6)]:
         cost.observe(sequences, 0, seconds)
     assert 0.6 <= cost.batch_s() < 0.8
+
+
+def run(cost, sequences, slowdown=1.0, per_sequence_s=0.004, drafted=0, prefilled=0):
+    """A batch of a small model on a CPU."""
+    seconds = 0.03 + per_sequence_s * sequences + 0.002 * drafted + 0.001 * prefilled
+    cost.observe(sequences, drafted, slowdown * seconds, prefilled)
+
+
+def after_trial(slowdown, per_sequence_s=0.004):
+    cost = VerifierCost(64)
+    for sequences, drafted, prefilled in (1, 0, 0), (64, 0, 1900), (64, 0, 0), (64, 256, 0), (1, 0, 256):
+        run(cost, sequences, slowdown, per_sequence_s, drafted, prefilled)
+    return cost
+
+
+@pytest.mark.parametrize("easing_batches", [1, 3000])
+def test_lone_batches_correct_every_cost_of_a_trial_on_crowded_cores(easing_batches):
+    cost = after_trial(slowdown=8)
+    assert sessions(cost) < 20
+    for batch in range(easing_batches):
+        run(cost, 1, slowdown=8 - 7 * batch / easing_batches)
+    for _ in range(10):
+        run(cost, 1)
+    assert 0.286 * 0.99 < cost.predict(64, 0) < 0.65
+    assert cost.per_token_s < 2.3 * 0.002
+    assert sessions(cost) >= 60
+
+
+def test_lone_batches_correct_what_a_later_spell_of_crowded_cores_has_taught():
+    cost, rng = after_trial(slowdown=1), random.Random(1)
+    for _ in range(1000):
+        run(cost, rng.randint(1, 64), slowdown=8)
+    for _ in range(10):
+        run(cost, 1)
+    assert cost.predict(64, 0) == pytest.approx(0.286, rel=0.02)
+
+
+def test_a_slow_verifier_is_not_taken_for_a_quick_one_after_a_spell_of_slow_lone_batches():
+    cost = after_trial(slowdown=1, per_sequence_s=0.02)
+    for slowdown in [5] * 1000 + [1] * 20:
+        run(cost, 1, slowdown, per_sequence_s=0.02)
+    assert cost.predict(64, 0) > 0.8 * (0.03 + 64 * 0.02)
+
+
+def test_one_full_batch_corrects_a_trial_in_which_only_the_lone_batch_was_slow():
+    cost = VerifierCost(64)
+    run(cost, 1, slowdown=5, per_sequence_s=0.02)
+    for sequences in [64] * 4 + [1] * 100 + [64]:
+        run(cost, sequences, per_sequence_s=0.02)
+    assert cost.predict(64, 0) == pytest.approx(0.03 + 64 * 0.02, rel=0.02)
