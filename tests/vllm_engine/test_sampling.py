@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from draftcell.models.load import load_text
-from draftcell.models.noise import noise
+from draftcell.models.noise import Luck, noise
 from draftcell.models.vllm.messages import Draw
 from draftcell.protocol.phone import Decoding, Request
 
@@ -21,6 +21,17 @@ def test_the_noise_for_a_gpu_is_the_drafters():
     keys = [(0, 0), (1, 8191), (2**64 - 1, 3), (0x8000_0000_FFFF_FFFF, 77)]
     found = noise_by_formula(keys, 150_000, torch.device("cpu")).numpy()
     np.testing.assert_allclose(found, [noise(*key, 150_000) for key in keys], rtol=0, atol=1e-13)
+
+
+@pytest.mark.parametrize("temperature", [1e-300, 0.05, 1.0, 1e300])
+@pytest.mark.parametrize("vocabulary", [1, 40, 3000])  # of 40 ids, usually none is lucky
+def test_a_sample_that_skips_most_of_the_noise_is_the_one_that_all_of_it_gives(temperature, vocabulary):
+    rng = np.random.default_rng(1)
+    for position in range(1000):
+        logits = rng.normal(0, rng.choice((0.1, 1, 5)), vocabulary).round(rng.choice((0, 6))).astype(np.float32)
+        logits[1:][rng.random(vocabulary - 1) < rng.choice((0, 0.9))] = -np.inf
+        whole = logits + temperature * noise(7, position, vocabulary)
+        assert Luck(7, position, vocabulary).sample(logits, temperature) == whole.argmax()
 
 
 @pytest.mark.parametrize("spread", [0.3, 3.0])  # at 0.3, top_p keeps more tokens than are sorted at first

@@ -3,12 +3,13 @@
 vLLM's own sampler draws differently with a draft than without, so it is never called.
 """
 
+from collections.abc import Callable
 from functools import cache
 
 import numpy as np
 import torch
 
-from draftcell.models.noise import noise
+from draftcell.models.noise import Luck
 from draftcell.models.vllm.messages import Draw
 
 CHUNK_LOGITS = {"cpu": 2**19}  # that are sampled together: what a core's cache holds
@@ -17,8 +18,10 @@ FIRST_SORTED = 256
 PCG_MULTIPLIER = 0x2360ED051FC65DA44385DF649FCCF645
 LOW_HALF = 2**32 - 1
 
+FindLuck = Callable[[int, int, int], Luck]  # by seed, position and vocabulary
 
-def choose(logits: torch.Tensor, draws: list[tuple[Draw | None, int]]) -> list[int]:
+
+def choose(logits: torch.Tensor, draws: list[tuple[Draw | None, int]], luck: FindLuck = Luck) -> list[int]:
     """A token for each row of logits. With each row's draw comes how far it is beyond that draw's position."""
     tokens = _highest(logits)
     sampled = [(row, draw, ahead) for row, (draw, ahead) in enumerate(draws) if draw and draw.temperature]
@@ -27,29 +30,32 @@ def choose(logits: torch.Tensor, draws: list[tuple[Draw | None, int]]) -> list[i
         chunk = sampled[first : first + size]
         rows = [row for row, _, _ in chunk]
         keys = [(draw.seed, draw.position + ahead) for _, draw, ahead in chunk]
-        tokens[rows] = _sample(logits[rows].double(), [draw for _, draw, _ in chunk], keys)
+        tokens[rows] = _sample(_wide(logits[rows]), [draw for _, draw, _ in chunk], keys, luck)
     return tokens.tolist()
 
 
-def _sample(logits: torch.Tensor, draws: list[Draw], keys: list[tuple[int, int]]) -> torch.Tensor:
+def _sample(logits: torch.Tensor, draws: list[Draw], keys: list[tuple[int, int]], luck: FindLuck) -> torch.Tensor:
     temperatures = _column([draw.temperature for draw in draws], torch.float64, logits.device)
     if cut := [row for row, draw in enumerate(draws) if draw.top_k or draw.top_p < 1]:
         some = logits[cut]
-        least = _least_kept(some, temperatures[cut], [draws[row] for row in cut])
-        logits[cut] = some.masked_fill_(some < least, -torch.inf)
+        least = _least_kept(some.double(), temperatures[cut], [draws[row] for row in cut])
+        logits[cut] = some.masked_fill_(some < least.to(some.dtype), -torch.inf)
     if logits.device.type == "cpu":  # where NumPy's generator is quicker than its formula
-        gumbel = torch.from_numpy(np.stack([noise(seed, position, logits.shape[1]) for seed, position in keys]))
-    else:
-        gumbel = noise_by_formula(keys, logits.shape[1], logits.device)
-    return _highest(gumbel.mul_(temperatures).add_(logits))
+        rows = zip(logits.numpy(), draws, keys, strict=True)
+        return torch.tensor([luck(*key, len(row)).sample(row, draw.temperature) for row, draw, key in rows])
+    return noise_by_formula(keys, logits.shape[1], logits.device).mul_(temperatures).add_(logits).argmax(dim=1)
 
 
 def _highest(scores: torch.Tensor) -> torch.Tensor:
     """The place of each row's first highest score. On a CPU, only NumPy's search uses vector instructions."""
     if scores.device.type != "cpu":
         return scores.argmax(dim=1)
-    wide = scores.to(torch.promote_types(scores.dtype, torch.float32))  # NumPy has no bfloat16
-    return torch.from_numpy(wide.numpy().argmax(axis=1))
+    return torch.from_numpy(_wide(scores).numpy().argmax(axis=1))
+
+
+def _wide(logits: torch.Tensor) -> torch.Tensor:
+    """In 32 bits at least, since NumPy has no bfloat16."""
+    return logits.to(torch.promote_types(logits.dtype, torch.float32))
 
 
 def _least_kept(logits: torch.Tensor, temperatures: torch.Tensor, draws: list[Draw]) -> torch.Tensor:
