@@ -60,6 +60,7 @@ class Setup:
         "--enforce-eager",
     )
     inexact: bool = False
+    max_batch: int = ModelSettings().max_batch  # of the cells
     standby_cores: int = len(CORES) // 2
     riders: Annotated[tuple[int, ...], cyclopts.Parameter(consume_multiple=True)] = (1, 8, 64)
     temperature: float = 0.0
@@ -183,6 +184,7 @@ def start_servers(setup: Setup, corpus: Path | None, folder: Path, children: Chi
         name=f"vllm:{setup.model}",
         threads=max(len(setup.cores) - 1, 1),
         context_tokens=CONTEXT_TOKENS,
+        max_batch=setup.max_batch,
         cache_mb=CACHE_MB,
         exact=not setup.inexact,
         vllm_args=setup.vllm_arg,

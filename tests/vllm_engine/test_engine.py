@@ -96,7 +96,7 @@ def test_a_reply_goes_on_after_vllm_is_killed(vllm, own):
     assert vllm.finish([session])[0].tokens == expected
 
 
-def test_only_the_threads_that_run_the_model_and_make_its_noise_are_bound_to_cores(runner, tiny_model, own):
+def test_only_the_threads_that_run_the_model_are_bound_to_cores(runner, tiny_model):
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) < 3:
         pytest.skip("it needs three cores")
@@ -108,17 +108,8 @@ def test_only_the_threads_that_run_the_model_and_make_its_noise_are_bound_to_cor
         os.sched_setaffinity(0, cores)
     with closing(bench.verifier):
         [process] = [each for each in vllm_processes() if each not in earlier]
-
-        def bound():
-            allowed = [sorted(os.sched_getaffinity(thread.id)) for thread in process.threads()]
-            return sorted(each for each in allowed if each != cores[:3])
-
-        assert bound() == [[cores[0]], [cores[1]]]
-        warm = replace(PLAIN, temperature=1.5)
-        expected, sessions = own.alone(warm).tokens, [Session(warm), Session(warm)]
-        bench.finish(sessions, lambda session: session.guess(expected, 5, len(session.tokens) % 7))
-        assert [session.tokens for session in sessions] == [expected, expected]
-        assert bound() == [[cores[0]], [cores[1]], [cores[2]]]
+        allowed = [sorted(os.sched_getaffinity(thread.id)) for thread in process.threads()]
+    assert [each for each in allowed if each != cores[:3]] == [[cores[0]], [cores[1]]]
 
 
 def test_an_argument_that_the_server_owns_is_refused(runner, tiny_model):

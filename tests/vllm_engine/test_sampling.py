@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from draftcell.models.load import load_text
-from draftcell.models.noise import Luck, noise
+from draftcell.models.noise import noise, sample
 from draftcell.models.vllm.messages import Draw
 from draftcell.protocol.phone import Decoding, Request
 
@@ -31,7 +31,7 @@ def test_a_sample_that_skips_most_of_the_noise_is_the_one_that_all_of_it_gives(t
         logits = rng.normal(0, rng.choice((0.1, 1, 5)), vocabulary).round(rng.choice((0, 6))).astype(np.float32)
         logits[1:][rng.random(vocabulary - 1) < rng.choice((0, 0.9))] = -np.inf
         whole = logits + temperature * noise(7, position, vocabulary)
-        assert Luck(7, position, vocabulary).sample(logits, temperature) == whole.argmax()
+        assert sample(logits, temperature, 7, position) == whole.argmax()
 
 
 @pytest.mark.parametrize("spread", [0.3, 3.0])  # at 0.3, top_p keeps more tokens than are sorted at first

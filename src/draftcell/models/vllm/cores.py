@@ -19,15 +19,10 @@ def thread_variables(threads: int, cores: Sequence[int]) -> dict[str, str]:
     servers share all cores, and there threads that kept their cores would shut each other out.
     """
     variables = {"OMP_NUM_THREADS": str(min(threads, len(cores)))}
-    if spare_core(threads, cores) is not None:
+    if threads == len(cores) - 1:
         variables[AFFINITY] = " ".join(map(str, cores[:threads]))
         variables["GOMP_SPINCOUNT"] = LONG_SPIN  # the core of a thread that sleeps is given to others
     return variables
-
-
-def spare_core(threads: int, cores: Sequence[int]) -> int | None:
-    """The one core that no thread keeps, if they keep cores at all."""
-    return cores[-1] if threads == len(cores) - 1 else None
 
 
 def unbind(cores: set[int]) -> Callable[[], None]:

@@ -3,13 +3,12 @@
 vLLM's own sampler draws differently with a draft than without, so it is never called.
 """
 
-from collections.abc import Callable
 from functools import cache
 
 import numpy as np
 import torch
 
-from draftcell.models.noise import Luck
+from draftcell.models.noise import sample
 from draftcell.models.vllm.messages import Draw
 
 CHUNK_LOGITS = {"cpu": 2**19}  # that are sampled together: what a core's cache holds
@@ -18,10 +17,8 @@ FIRST_SORTED = 256
 PCG_MULTIPLIER = 0x2360ED051FC65DA44385DF649FCCF645
 LOW_HALF = 2**32 - 1
 
-FindLuck = Callable[[int, int, int], Luck]  # by seed, position and vocabulary
 
-
-def choose(logits: torch.Tensor, draws: list[tuple[Draw | None, int]], luck: FindLuck = Luck) -> list[int]:
+def choose(logits: torch.Tensor, draws: list[tuple[Draw | None, int]]) -> list[int]:
     """A token for each row of logits. With each row's draw comes how far it is beyond that draw's position."""
     tokens = _highest(logits)
     sampled = [(row, draw, ahead) for row, (draw, ahead) in enumerate(draws) if draw and draw.temperature]
@@ -30,11 +27,11 @@ def choose(logits: torch.Tensor, draws: list[tuple[Draw | None, int]], luck: Fin
         chunk = sampled[first : first + size]
         rows = [row for row, _, _ in chunk]
         keys = [(draw.seed, draw.position + ahead) for _, draw, ahead in chunk]
-        tokens[rows] = _sample(_wide(logits[rows]), [draw for _, draw, _ in chunk], keys, luck)
+        tokens[rows] = _sample(_wide(logits[rows]), [draw for _, draw, _ in chunk], keys)
     return tokens.tolist()
 
 
-def _sample(logits: torch.Tensor, draws: list[Draw], keys: list[tuple[int, int]], luck: FindLuck) -> torch.Tensor:
+def _sample(logits: torch.Tensor, draws: list[Draw], keys: list[tuple[int, int]]) -> torch.Tensor:
     temperatures = _column([draw.temperature for draw in draws], torch.float64, logits.device)
     if cut := [row for row, draw in enumerate(draws) if draw.top_k or draw.top_p < 1]:
         some = logits[cut]
@@ -42,7 +39,7 @@ def _sample(logits: torch.Tensor, draws: list[Draw], keys: list[tuple[int, int]]
         logits[cut] = some.masked_fill_(some < least.to(some.dtype), -torch.inf)
     if logits.device.type == "cpu":  # where NumPy's generator is quicker than its formula
         rows = zip(logits.numpy(), draws, keys, strict=True)
-        return torch.tensor([luck(*key, len(row)).sample(row, draw.temperature) for row, draw, key in rows])
+        return torch.tensor([sample(row, draw.temperature, *key) for row, draw, key in rows])
     return noise_by_formula(keys, logits.shape[1], logits.device).mul_(temperatures).add_(logits).argmax(dim=1)
 
 

@@ -1,6 +1,5 @@
 """What is added to each of vLLM's workers. This is all that touches the internals of its model runner."""
 
-import os
 from typing import Any
 
 import msgspec
@@ -9,10 +8,8 @@ import torch
 from vllm import SamplingParams
 from vllm.v1.core.sched.output import NewRequestData, SchedulerOutput
 
-from draftcell.models.vllm.cores import spare_core
-from draftcell.models.vllm.early_noise import EarlyNoise
 from draftcell.models.vllm.messages import LOGIT_TYPE, TOKEN_TYPE, PassRow, Scores
-from draftcell.models.vllm.sampling import FindLuck, choose
+from draftcell.models.vllm.sampling import choose
 from draftcell.protocol.phone import encode
 
 UNUSED_SAMPLING = SamplingParams(temperature=0)
@@ -33,10 +30,6 @@ class Passes:
         prepare = runner._prepare_inputs
         self._rows: dict[str, PassRow] = {}
         self._order: list[str] = []
-        core = None
-        if runner.device.type == "cpu" and self.rank == 0:
-            core = spare_core(torch.get_num_threads(), sorted(os.sched_getaffinity(0)))
-        self._noise = EarlyNoise(runner.model_config.get_vocab_size(), core)
 
         def prepare_scored(step: Any, counts: Any) -> tuple[Any, ...]:
             _, *rest = prepare(step, counts)
@@ -52,11 +45,9 @@ class Passes:
         """Answers encoded rows with their encoded scores. Only the first worker has the logits."""
         runner = self.model_runner
         self._rows = {str(number): row for number, row in enumerate(_decode_rows(message))}
-        self._noise.begin(self._rows.values())
         self.execute_model(_step(self._rows))
         logits, runner.execute_model_state = runner.execute_model_state.logits, None
-        ordered = {name: self._rows[name] for name in self._order}
-        scores = _scores(logits, ordered, self._noise.take) if self.rank == 0 else {}
+        scores = _scores(logits, {name: self._rows[name] for name in self._order}) if self.rank == 0 else {}
         return encode([scores.get(name, []) for name in self._rows])
 
     @torch.inference_mode()
@@ -65,7 +56,6 @@ class Passes:
         finished = SchedulerOutput.make_empty()
         finished.finished_req_ids = set(self._rows)
         self.execute_model(finished)
-        self._noise.end()
         self._rows = {}
 
 
@@ -80,10 +70,10 @@ def _step(rows: dict[str, PassRow]) -> Any:
     return step
 
 
-def _scores(logits: torch.Tensor, rows: dict[str, PassRow], luck: FindLuck) -> dict[str, Scores]:
+def _scores(logits: torch.Tensor, rows: dict[str, PassRow]) -> dict[str, Scores]:
     """The `rows` are in the order of the logits."""
     draws = [(row.draw, ahead) for row in rows.values() for ahead in range(row.scored)]
-    tokens = choose(logits, draws, luck)  # even with no draws, so that a GPU has finished the pass before the answer
+    tokens = choose(logits, draws)  # even with no draws, so that a GPU has finished the pass before the answer
     scores: dict[str, Scores] = {}
     first = 0
     for name, row in rows.items():
