@@ -111,3 +111,12 @@ def test_one_full_batch_corrects_a_trial_in_which_only_the_lone_batch_was_slow()
     for sequences in [64] * 4 + [1] * 100 + [64]:
         run(cost, sequences, per_sequence_s=0.02)
     assert cost.predict(64, 0) == pytest.approx(0.03 + 64 * 0.02, rel=0.02)
+
+
+def test_a_trial_whose_fixed_cost_was_slowed_the_most_makes_no_full_batch_seem_too_quick():
+    """The times are those of vLLM on three spinning threads, first beside five busy programs on each core."""
+    cost = VerifierCost(64)
+    trial = (1, 0, 3.27, 0), (64, 0, 2.33, 63), (64, 0, 10.6, 0), (64, 256, 14.25, 0), (1, 0, 13.61, 256)
+    for batch in [*trial, *[(1, 0, 0.024, 0)] * 20]:
+        cost.observe(*batch)
+    assert 0.06 < cost.predict(64, 0) < 0.3  # on idle cores it took 0.06 to 0.10 s

@@ -34,7 +34,7 @@ class VerifierCost:
     The noise of small batches can pass for a cost of each sequence, so the longest batch sets a ceiling for that.
 
     Small batches say nothing about full ones, so a fit that keeps batches small would never be corrected. But crowded
-    cores slow every batch alike, so the trial batches give the costs' proportions, and any batch gives the speed.
+    cores slow batches much alike, so the trial batches give the costs' proportions, and any batch gives the speed.
     If by those a full batch would take under half of what the fit says, the fit starts again from them.
     """
 
@@ -122,18 +122,25 @@ class VerifierCost:
         full_s = self.predict(self.max_batch, 0)
         return full_s > LONG_BATCH_S and self.fixed_s < full_s / 2
 
+    def _in_trial_s(self, sequences: int, drafted: int = 0, prefilled: int = 0) -> float:
+        return float(self._trial @ (1, sequences, drafted, prefilled))
+
     def _compare_with_trial(self, sequences: int, drafted: int, prefilled: int, seconds: float) -> None:
         """Note a small batch's pace if, at that pace, a full one would take under half of what the fit says."""
         if self._keeps_batches_small and sequences < self.max_batch / 2 and self._trial.any():
-            pace = seconds / float(self._trial @ (1, sequences, drafted, prefilled))
-            if pace * float(self._trial @ (1, self.max_batch, 0, 0)) < self.predict(self.max_batch, 0) / 2:
+            pace = seconds / self._in_trial_s(sequences, drafted, prefilled)
+            if pace * self._in_trial_s(self.max_batch) < self.predict(self.max_batch, 0) / 2:
                 self._paces.append(pace)
                 return
         self._paces.clear()
 
     def _start_from_trial(self) -> None:
-        """Take the trial's costs at the slowest of those paces. Any larger batch then corrects them at once."""
-        costs = self._trial * max(self._paces)
+        """Take the trial's costs at the slowest of those paces. Any larger batch then corrects them at once.
+
+        Crowding may have slowed the fixed cost the most, so they are lowered only until larger batches are admitted.
+        """
+        least_pace = min(LONG_BATCH_S / 2 / self._in_trial_s(self.max_batch), 1.0)
+        costs = self._trial * max(*self._paces, least_pace)
         self.fixed_s, self.per_sequence_s, self.per_token_s, self._fitted_prefill_s = costs.tolist()
         self._largest_fitted = max(sequences for _, sequences, *_ in self._latest)
         self._paces.clear()
