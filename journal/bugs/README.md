@@ -9,7 +9,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 | Bug | State | Found by |
 | --- | --- | --- |
-| [A verifier that started on crowded cores keeps refusing riders](crowded-start-keeps-its-costs.md) | open | a tester of the vLLM engine |
+| [Riders with no drafter sit out batches that have room](riders-with-no-drafter-sit-out.md) | open | the benchmark beside `vllm serve` |
 | [A new primary refused every newcomer for 10 s](seats-kept-for-riders-who-left.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
 | [A hub's servers cannot start on conda-forge's Python](hub-needs-memfd.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
 | [Machines that were frozen with their clocks keep and serve erased text](frozen-machine-spares-erased-text.md) | fixed, or impossible | a tester of erasures |
@@ -452,3 +452,4 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [An ask that crossed another under moderation was never answered](crossing-asks-under-moderation.md) | fixed | a tester of saved state and the rules |
 | [A renewed token shared the old one's denial at a station's gateway](renewed-token-shares-a-denial.md) | fixed | a tester of saved state and the rules |
 | [An edition that no server could take moved a cell, and then blocked every handover](edition-that-nobody-can-take.md) | fixed | a test of refused secrets |
+| [A verifier that started on crowded cores kept refusing riders](crowded-start-keeps-its-costs.md) | fixed | a tester of the vLLM engine |

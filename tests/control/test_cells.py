@@ -210,3 +210,10 @@ def test_a_phone_that_lies_takes_no_more_from_the_others_than_an_honest_one_coul
     # Only this lie amounts to having no drafter, and such a phone is given the slots that are left over.
     if lie != "never finishes a token":
         assert goodput > 0.95 * if_honest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="riders-with-no-drafter-sit-out.md")
+def test_riders_who_never_draft_fill_the_batches_of_a_verifier_on_a_cpu():
+    on_a_cpu = (("fixed_ms", 22), ("per_sequence_ms", 9.6), ("per_token_ms", 0))
+    report = run(small("rush-hour", verifier=on_a_cpu, count=8, draft_tokens_s=0.001))
+    assert report.verifiers[0].batch_fill > 0.85
