@@ -51,6 +51,9 @@ That mend had a cost: an erasure that was slow to reach the store looked just li
 An erasure's id now holds the date at which it was ordered, and a reply is spared only if [the dates show the same order](../stopwatches.md#dates-as-a-veto). A freeze does not change the date at which a reply began, so this needs no reading of the store and no memory.
 It ends both of those cases and that cost. In exchange, a wrong date can [take later replies](erasure-takes-later-replies.md#what-is-left).
 
+Three real servers were stopped while a rider was erased in a real etcd. They were then restarted with both clocks put back by the 20 s or so that had passed.
+At d17fae9c the earlier reply stayed on all three disks, and `erase --id` exited with 0. With this fix it stayed on none. Each was run twice.
+
 ## What is left
 
 A machine whose date was ahead of the command's before the freeze can spare a reply from up to that long before the erasure. The first fix still catches that, unless the store was out of reach, the process is new, or the date was ahead by about as long as the freeze.
