@@ -20,6 +20,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | fixed, or impossible | the simulator's random faults, and the model of saved state |
 | [A copy that a move left behind was served as the whole reply](copy-left-by-a-move.md) | fixed, or impossible | testers of moves |
 | [An erasure deleted replies that were asked for after it](erasure-takes-later-replies.md) | fixed, or impossible | the check of the promises, and a tester of the known limits |
+| [A reply that an erasure had spared was lost at a restart](spared-reply-lost-at-a-restart.md) | fixed | a tester of saved state |
 | [A full disk keeps expired text](full-disk-keeps-expired-text.md) | partly fixed | the author of [the start on a full disk](full-disk-cannot-start.md) |
 | [A reply that had waited out a doubt found the cache full](no-cache-after-a-doubt.md) | partly fixed | `chaos`, in seed 60003692 |
 | [A cell in doubt gives riders a notice that was replaced](replaced-notice-in-doubt.md) | partly fixed | a tester of the core |

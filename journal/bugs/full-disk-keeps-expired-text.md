@@ -86,7 +86,7 @@ No live byte is written, so a crash at any step loses no live session. Three thi
 
 - A later write could name a block that had been overwritten. So after a purge, each block is logged again when it is next used.
 - A start checks only the latest 24 MiB, and would have met an older hole while it served. So a segment's index is emptied first, which makes a start read the frames.
-- A reply that is spared by a late erasure leaves the table for one write. If it was the cell's only session, a full disk already took that for an empty copy, and deleted its files. It now counts as held.
+- A reply that is spared by a late erasure left the table for one write. If it was the cell's only session, a full disk took that for an empty copy, and deleted its files. It now [stays in the table](spared-reply-lost-at-a-restart.md).
 
 Files that were set aside also waited for the erasure to be saved, if it was the fleet's first. They now go once the server knows of it.
 

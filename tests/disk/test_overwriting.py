@@ -219,6 +219,27 @@ async def start_full(path, disk):
     return sessions
 
 
+@pytest.mark.parametrize("stop", [9, 20])
+@pytest.mark.parametrize("archived", [False, True])
+def test_the_write_that_drops_a_spared_replys_old_copy_saves_its_new_one(tmp_path, stop, archived):
+    async def run():
+        copy = SessionLog(0, folder := WaitingDisk(tmp_path), RealClock(), Stored([]), 900)
+        take(copy, later := adas(1, stop=stop))
+        if archived:
+            copy.table.follow(60)
+            copy.erase(set())
+        folder.finish()
+        copy.table.erasures.add(ERASURE)
+        (session := copy.table.get(later.session)).named = later.named = bytes(ID_BYTES)
+        copy.erase({owner("ada")}, [session])
+        while len(folder._writes) > 1:
+            folder._writes.pop()
+        folder.finish()
+        assert on_disk(tmp_path, Erasures(ERASURE)) == by_id([later])
+
+    asyncio.run(run())
+
+
 def test_text_that_a_failed_write_left_goes_and_is_not_written_again(tmp_path, disk):
     running = tmp_path / "running"
 

@@ -9,6 +9,7 @@ from sim.test_expiry_by_line import QUIET, holders
 from simulated import LONG, Probe, running, stored, target
 
 from draftcell.cell.cell import Cell
+from draftcell.lab.sim.disk import ERASURES
 from draftcell.lab.sim.records import RecordClient
 from draftcell.protocol import phone as wire
 from draftcell.sessions.erasures import Erasures, new_id, owner, unpack
@@ -530,3 +531,23 @@ def test_a_later_reply_is_spared_in_the_middle_of_a_move(hears_first, after_s):
     sim.run_for(2)
     assert probe.all(wire.Error) == []
     assert len(probe.tokens()) > len(first.tokens()) and probe.tokens() == target(LONG)[: len(probe.tokens())]
+
+
+def test_a_spared_reply_outlasts_a_crash_just_as_the_erasure_is_saved():
+    sim, heal = erased_during_a_cut()
+    shown = reply(sim, wire.Ask(1, LATER)).tokens()
+
+    def kill_those_that_have_saved_it():
+        for name, machine in sim.machines.items():
+            if name not in starts and ERASURE in machine.folder.archive(ERASURES).erasures:
+                machine.folder._syncing.clear()  # of the writes under way, none lands
+                starts[name] = sim.faults.kill(machine)
+        return len(starts) == len(sim.machines)
+
+    starts = {}
+    heal()
+    sim.run_until(kill_those_that_have_saved_it, 30, "every server to save the erasure", step_s=0.0002)
+    for start in starts.values():
+        start()
+    sim.run_for(10)
+    assert holders(sim, EARLIER) == [] and stored(sim, LATER) == shown

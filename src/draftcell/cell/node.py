@@ -354,9 +354,11 @@ class Node:
 
     def _erase(self, new: bytes) -> None:
         names = owners(new)
+        spared = {number: copy.table.name_erasures(names) for number, copy in self.copies.items()}
+        saved = self.erasures.save(new, after_writes=sum(map(bool, spared.values())))
         self._pulse.rouse()
-        for number, copy in self.copies.items():
-            later = copy.table.name_erasures(names)
+        for number, later in spared.items():
+            copy = self.copies[number]
             service = self.cells[number].service if number in self.cells else None
             if service is None:
                 copy.erase(names, later)
@@ -364,6 +366,8 @@ class Node:
                 service.session_manager.erasing(self._clock.time())
                 self.copies.erased += len(copy.erase(names, later))
                 service.session_manager.spared(later)
+            if later:
+                copy.after_sync(saved)
         self.logbook.erase(names)  # last, since stopping a reply closes its record
 
     # From the pulse.

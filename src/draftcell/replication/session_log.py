@@ -74,6 +74,7 @@ class SessionLog:
         self._disk = disk
         self._clock = clock
         self._unsynced_since: deque[float] = deque()
+        self._after_sync: deque[tuple[int, Callable[[], object]]] = deque()
         self._logged: dict[bytes, Head] = {}  # sessions that the logs hold, from these heads on
         self._to_rewrite: dict[bytes, None] | None = None  # of those: the ones that an older log is still needed for
         self._logged_texts: dict[str, str] = {}  # with their digests
@@ -173,15 +174,18 @@ class SessionLog:
     def erase(self, names: Collection[bytes], later: Sequence[Session] = ()) -> list[Session]:
         """An erasure of these owners has become known. Returns the sessions that go.
 
-        The `later` ones have just come to name it. The files lack that, so they go too, and are saved anew.
+        The `later` ones have just come to name it. The files lack that, so the same write archives them anew.
         """
         gone, self._purge = self.table.erase(names), True
-        self.table.take_out(later)
-        self._compact([], erased=gone, later=later)
-        if later:
-            self.table.put_back(later)
-            self.save([session.piece(0) for session in later])
+        for session in later:
+            self.table.hold(session.id)
+            self.table.put_in_archive(session)
+        self._compact([], unlogged=[*gone, *later])
         return gone
+
+    def after_sync(self, done: Callable[[], object]) -> None:
+        """Call back once the write that was just made is on the disk."""
+        self._after_sync.append((self.written, done))
 
     def outlived(self, theirs: Witness, unneeded_s: float) -> bool:
         """Whether a cell that is served without this copy has expired all of it.
@@ -321,10 +325,7 @@ class SessionLog:
         grown = self._writes_since >= COMPACT_EVERY_ENTRIES or self._bytes_since >= COMPACT_AT_BYTES
         return self._purge or grown
 
-    def _compact(
-        self, pieces: list[Piece], erased: Iterable[Session] = (), later: Sequence[Session] = (), clear: bool = False
-    ) -> None:
-        """The `later` sessions are out of the table for this write alone, so they still count as held."""
+    def _compact(self, pieces: list[Piece], unlogged: Iterable[Session] = (), clear: bool = False) -> None:
         table = self.table
         if purges := self._purge or self._scrub:
             self._compacted_marks = table.marks
@@ -337,7 +338,7 @@ class SessionLog:
             self._scrub, self._purge = self._purge, False
             self._log_bytes, self._rewritten_bytes, self._log_second = 0, 0, lines.second_of(table.clock)
         resting, room_bytes = self._archive_resting(room_bytes)
-        gone = [session.id for session in (*erased, *later, *resting)]
+        gone = [session.id for session in (*unlogged, *resting)]
         for session_id in gone:
             self._logged.pop(session_id, None)
         rewritten = self._rewrite(min(room_bytes, COMPACT_AT_BYTES))
@@ -346,11 +347,10 @@ class SessionLog:
         if trim:
             self._to_rewrite, self._scrub = None, False
         rewriting = self._purge or self._to_rewrite is not None
-        if empties := rotate and trim and self._had_text and not (table or later):
+        if empties := rotate and trim and self._had_text and not table:
             self._had_text = False
         change = table.archive.take_change(self.retention_s, clear)
-        held = (*table.sessions, *(session.id for session in later))
-        compaction = Compaction(change, rotate, trim, empties, held, purges)
+        compaction = Compaction(change, rotate, trim, empties, tuple(table.sessions), purges)
         logged = self._encode([*rewritten, *pieces], gone, rewriting)
         self._compactions += 1
         self._begin_write()
@@ -400,6 +400,8 @@ class SessionLog:
     def _finish_write(self) -> None:
         self.synced += 1
         self._unsynced_since.popleft()
+        while self._after_sync and self._after_sync[0][0] <= self.synced:
+            self._after_sync.popleft()[1]()
         self.on_synced()
 
 

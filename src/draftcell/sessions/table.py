@@ -211,15 +211,6 @@ class Table:
         self._drop(gone)
         return gone
 
-    def take_out(self, sessions: Iterable[Session]) -> None:
-        """Drop these, so that the archive forgets them before they are put back."""
-        self._drop(sessions)
-
-    def put_back(self, sessions: Iterable[Session]) -> None:
-        for session in sessions:
-            session.archived = None
-            self.sessions[session.id] = session
-
     def erasable_by(self, owners: Collection[bytes]) -> list[Session]:
         """The sessions whose phone or user is one of these."""
         pieces = reader.owned_by(owners) if (reader := self.archive.reader) else []

@@ -141,7 +141,7 @@ class Calls:
             link.close(reason)
 
     async def save_erasures(self, packed: bytes, ages_s: dict[bytes, float]) -> None:
-        await self._parent.erasures.save(packed, ages_s)
+        await self._parent.erasures.save(packed, ages_s, self._life.number)
 
     async def obey(self, order: Order, body: bytes) -> str:
         return await self._parent.keeper.obey(order, body)
