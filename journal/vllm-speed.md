@@ -3,7 +3,9 @@
 [The first comparison](vllm.md#beside-vllm-serve) gave 0.82, 0.95 and 0.74 of `vllm serve` for 1, 8 and 64 riders, where the goal was 0.9. With guesses it gave 2.7, 1.5 and 0.81, where the goals were 2 for one rider and 1 for 64.
 The changes below met the other goals in the median, but not in every round. With guesses, 64 riders still got 0.92, until [their price was mended](#the-price-of-a-guess).
 
-Everything here is SmolLM2-135M-Instruct in fp32 without compiling, on four cores of a virtual machine whose other 28 were busy.
+[The last rounds](#three-threads-on-cores-of-their-own) met every goal in the median at temperature 0, and [missed those for guesses at temperature 1](#sampled-replies).
+
+Everything here is SmolLM2-135M-Instruct in fp32 without compiling. Until those last rounds, it ran on four cores of a virtual machine whose other 28 were busy.
 
 ## Measuring on a machine that drifts
 
@@ -143,4 +145,77 @@ One more round was stopped, since other programs took its cores. The two cells h
 **So "no loss at 64" is not shown: the rounds gave 0.85, 1.11, 0.19 and 1.00.** From the first ask, the last three gave 1.19, 0.20 and 1.12. The cell with no drafts gave 0.84 to 1.00, which is less than before.
 In the fourth round only 76% of the guesses were right, and 15 riders still waited for a seat at the end, so its fitted costs may still have been off. The same work's cost changed by a third from one turn to the next, so these rounds cannot settle a tenth.
 
-The 31 has a cause of its own. Those engines had started on crowded cores, and the primary had fitted 38 ms for each sequence, where the truth was about 3. So it seated one or two riders for most of the turn, and such batches cannot correct that cost. That was not mended.
+The 31 has a cause of its own. Those engines had started on crowded cores, and the primary had fitted 38 ms for each sequence, where the truth was about 3. So it seated one or two riders for most of the turn, and such batches cannot correct that cost. That was [mended later](bugs/crowded-start-keeps-its-costs.md).
+
+## Three threads on cores of their own
+
+These rounds had eight cores that nothing else used: four for the engine under test, with three threads, and four for the standby. The load of the machine's 32 cores was 16 to 35, and memory is shared, so one step of `vllm serve` with 64 riders still took from 70 to 128 ms.
+Turns lasted 20 s. Every engine wrote one line of trace for each pass. The idle servers stayed on the same cores.
+
+**The benchmark had caused the crowded start itself.** It started both cells at once, so two engines spun against each other on the same three cores. Their trial, which takes 4 s alone, had not ended after a minute. The servers now start in turn.
+
+These are tokens a second after the warm-up, at temperature 0. The first three rounds were before the changes to the fit and to sampling, and the rest after. Neither change bears on greedy replies from an engine that started alone.
+
+| Riders | `vllm serve` | The cell | With guesses |
+| --- | --- | --- | --- |
+| 1 | 40.5, 35.8, 45.7, 33.1, 36.1, 31.6 | 37.4, 39.0, 44.5, 35.2, 39.1, 34.1 | 119, 122, 127, 102, 126, 110 |
+| 8 | 229, 232, 220, 173, 197, 211 | 229, 230, 227, 182, 207, 220 | 358, 401, 391, 323, 412, 351 |
+| 64 | 489, 496, 445, 445, 558, 432 | 488, 533, 449, 513, 488, 559 | 559, 555, 598, 562, 561, 609 |
+
+With guesses, both goals held in every round. With no drafts, 0.9 held in 17 of the 18, and one round of 64 gave 0.87. Counted from the first ask, that round gave 0.84, and the worst of the others 0.90.
+The cell cannot really be quicker than `vllm serve` with no drafts, so the ratios above 1 are drift, or the luck of one process's memory.
+
+### The roofline
+
+| | `vllm serve` | The cell |
+| --- | --- | --- |
+| One rider: a pass | 22.8 and 25.4 ms | 23.6 and 22.0 ms |
+| One rider: between two passes, in the median | 1.4 to 1.5 ms | 2.0 to 2.1 ms |
+| 64 riders: between two passes, in the median | 3.3 to 3.6 ms | 6.0 to 6.4 ms |
+| 64 riders: the time spent in passes | 97% | 93%, or 95% with guesses |
+
+So at the same speed of a pass, the cell's ceiling is 0.97 of `vllm serve` for one rider and 0.96 for 64. Of one rider's 2 ms, 1.2 are the server's commit and plan, 0.3 the way to vLLM, and 0.5 the choice of the token and the way back. The gateway works on the fourth core while the next pass runs, and was not timed apart.
+
+A pass costs about 22 ms, and then 1.05 ms for each sequence, 0.85 for each guess and 0.6 for each prefilled token. The 22 ms read 540 MB of weights, at 25 GB/s. A prefilled token is 0.21 GFLOP, so the three cores do about 350 GFLOP/s. Both are vLLM's own.
+
+That bounds what guesses can give to 64 riders. A plain token costs 1.05 ms, 0.35 ms of the fixed cost and 0.55 ms for its part of the prompt, which is 1.95 ms. A guess that is always right would cost 0.85 and the same 0.55, so **no guesser can pass 1.4 times** on this CPU, while its speed is steady. These were right 80 to 83% of the time, and made three fifths of the tokens.
+For one rider a guess costs a twenty-sixth of a pass, so seven were checked in each, and 40% were right.
+
+## Sampled replies
+
+The benchmark is greedy by default, but the OpenAI API's default temperature is 1. A first round there gave 0.81 and 0.89 with no drafts for 1 and 64 riders, and 1.00 and 0.80 with guesses. There were three causes.
+
+**1. The noise.** It is drawn for all 49,152 ids on one thread, after the pass. With 64 riders the gap between passes was 30 ms, and 16 in `vllm serve`.
+
+| Option | One row alone | A sampled row in a live cell | Kept |
+| --- | --- | --- | --- |
+| As it was | 0.45 ms | 1.28 ms | |
+| **Take logarithms only for ids that can win:** the one in 128 with the highest noise, and those near the highest logit | 0.29 ms | 1.22 ms | Yes |
+| The same, with the random bits made on the spare core during the pass (dbb820fa) | 0.11 ms after the pass | 1.14 ms | No |
+
+Whole turns were too uneven to tell these apart. So the last column is from drawing one of the three at random for each of 1,500 passes, and fitting their times, to within 0.02 ms. Its middle row was a near variant, which jumps to the few ids' bits again.
+The thread halved the gap between passes, but the passes grew by much of that, probably since it takes Python's lock from the model's thread on a core that the gateway also wants. Its further 3% for a crowd, and nothing for one rider, were not worth a thread.
+What remains is mostly NumPy's generator, at 0.21 ms a row. Only a kernel of ours would beat that.
+
+**2. [Riders with no drafter sit out batches that have room.](bugs/riders-with-no-drafter-sit-out.md)** It shows at temperature 0 too, where batches held 43 to 58 riders. It is the largest gap that is left.
+
+| Guess | Result with 64 riders, beside the same cell without it |
+| --- | --- |
+| The price of a slot climbs above what a bare turn bids | Wrong. A trace showed prices of 0.2 to 0.6. It was the bids that were low. |
+| Don't raise the price while nobody is left out | 10, 16 and 13% more tokens, by keeping the price down. It cannot help once there are more riders than slots. |
+| That, and no wait of 0.3 s for a first draft | 10% more, 5% fewer and 9% more. The wait is not the cause. |
+| Give a phone that has sent no draft no profit | 16 and 13% more, and 1% fewer. Batches held 52 to 54 riders, for 34 to 40. |
+| Let a batch with room take such a phone whatever it bids | 6, 17 and 15% more, of which the last is drift. Batches held 55, 57 and 54 riders, for 37, 42 and 56. Not merged, since it shifts the simulator's runs. |
+
+The wait for a first draft does delay a lone rider's second token by 0.3 s, in the first reply after an idle spell.
+
+**3. The server's guesses do not know the noise.** At temperature 1, only 9 to 21% of one rider's guesses were right, and the server rightly made few. Phones' drafters add the verifier's noise to their own scores, and the guesser could too. That was not built.
+
+These are the rounds with the first change alone, in turns of 15 s:
+
+| Riders | `vllm serve` | The cell | With guesses |
+| --- | --- | --- | --- |
+| 1 | 36.0, 32.1, 34.8 | 35.9, 33.6, 33.8 | 36.0, 37.2, 45.5 |
+| 64 | 457, 579, 361 | 425, 401, 431 | 419, 386, 486 |
+
+In two earlier sets of three, with variants of the sampler, the cell with no drafts gave 64 riders from 0.56 to 1.00 of `vllm serve`. So 0.9 is not shown for a crowd at temperature 1, and neither goal for guesses is met there.

@@ -25,7 +25,14 @@ A client does not say that it has no drafter. `flow` plans for a phone that it h
 
 ## What could be done
 
-In `Flow._choose`, a batch with room could take every phone that has not been timed, whatever it bids. That is two lines, and gave the middle column. Giving such phones no profit at all does as well, but changes every cell's first turns.
+In `Flow._choose`, a batch with room could take every phone that has not been timed, whatever it bids. These two lines gave the middle column:
+
+```python
+least_bids = np.where(self.estimates.timed[seats], cutoff, -np.inf) if cutoff > FREE_SLOT else -np.inf
+seats = seats[bids[seats] > least_bids]
+```
+
+Giving such phones no profit at all does as well, but changes every cell's first turns.
 Either shifts the runs of all scenarios whose sequences have a cost, so their pinned seeds and published figures would have to be checked again. That was not done. [The real runs](../vllm-speed.md#sampled-replies) show what it would gain.
 
 The test is in `tests/control/test_cells.py`.
