@@ -21,7 +21,7 @@ from draftcell.protocol.lending import Backlog
 FIRST_ASK_S = 1.0  # a rider who has waited no longer can still be on time
 SENIOR = 0.75  # of the longest wait
 LONG_WAIT_S = 15.0  # that it counts as, at least. Each seat that such a rider is owed makes a first ask late instead.
-LEAST_PART, MOST_PART, OWED_PART = 0.2, 0.6, 1.2  # of the usual line, that a rider who was refused may join
+LEAST_PART, MOST_PART, OWED_PART = 0.3, 0.8, 1.3  # of the usual line, that a rider who was refused may join
 KEPT_S = 0.25  # of first asks, for which such a rider leaves seats
 MOST_KEPT_PART = 0.1  # of the seats
 
