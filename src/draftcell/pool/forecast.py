@@ -24,6 +24,7 @@ ROUND_S = TURNS_PART * LONGEST_WAIT_S  # for one turn each, which is the longest
 MOVE_S = 0.6  # of prefill, that a planned handover may leave to do
 SHORT_PART = 1 - MARGIN  # of a budget of uncopied text. Copies keep that much of it free for a newcomer.
 COPY_GAIN = 2.5  # times its prefill, that a copy must save, since it is also kept up to date
+GUEST_COPY_GAIN = 4.0  # the same for a guest's. Its prefill keeps another guest out of the verifier that holds it.
 LONGEST_RUN_S = 1.0  # for which a helper may go on with a loan, with no word from its primary
 LEG_S = 0.2  # of a run, between two of its answers
 SHORTEST_LEG_S = LEG_S / 4  # a run's first leg is cut or stretched, to end when its cell's other legs do
@@ -141,16 +142,16 @@ def most_sessions(server: Speed, rate: float) -> float:
     return rounds[slower] - checks if slower < len(rounds) else inf
 
 
-def worth_copying(heir: Speed, budget: float, whole: Ints, cold: Ints, to_come: Ints) -> Flags:
+def worth_copying(heir: Speed, budget: float, whole: Ints, cold: Ints, to_come: Ints, gain: float = COPY_GAIN) -> Flags:
     """Whether each text's copy seats more than it costs, where `budget` tokens in all may stay uncopied.
 
     A copy costs a second prefill. It makes room for one more such session in every batch, which then shares the
     batch's fixed cost with more others. So it pays for short prompts and long replies, and on a verifier whose budget
-    leaves its batches nearly empty.
+    leaves its batches nearly empty. It must save `gain` times its prefill.
     """
     in_a_batch = np.clip(budget / whole, 1, slots(heir))
     gain_s = to_come * heir.batch_s * (1 - heir.turns_part) / in_a_batch
-    worth: Flags = gain_s >= COPY_GAIN * cold / heir.tokens_s
+    worth: Flags = gain_s >= gain * cold / heir.tokens_s
     return worth
 
 

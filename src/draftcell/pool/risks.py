@@ -9,6 +9,8 @@ import numpy as np
 
 from draftcell.control.estimates.crowd import Flags, Floats
 from draftcell.pool.forecast import (
+    COPY_GAIN,
+    GUEST_COPY_GAIN,
     MARGIN,
     MOVE_S,
     SHORT_PART,
@@ -50,6 +52,7 @@ class Risk:
     counted: Lack | None = None  # before the first of those, so that no admission goes through every text
     shared: bool = False  # the other workers of this hub are lost too, and count on the same heirs
     beside: float = 0.0  # uncopied tokens of other cells' guests, that the same loss would bring to the same heirs
+    copy_gain: float = COPY_GAIN  # see `worth_copying`
 
     @property
     def fits(self) -> bool:
@@ -101,7 +104,8 @@ class Risk:
         cold = pool.least(pool.cold, self.heirs)
         long = pool.whole > SHORT_PART * self.most_s * self.whole_rates.max()
         lasting = pool.to_come * pool.token_s[pool.host] > LASTING_S
-        worthy: Flags = long | lasting | worth_copying(quickest, self.budget, pool.whole, cold, pool.to_come)
+        pays = worth_copying(quickest, self.budget, pool.whole, cold, pool.to_come, self.copy_gain)
+        worthy: Flags = long | lasting | pays
         return self.texts & worthy
 
     @cached_property
@@ -299,7 +303,8 @@ def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
         heirs = (pool.staying | able & ~pool.leaving) & ~pool.together[row]
         if heirs.any() or pool.cell.has_verifier:
             inherited = int(pool.running[lost].sum()) if heirs.any() else 0
-            risks[row] = Risk(pool, texts, heirs, most_s, MARGIN * most_s, inherited, beside=uncopied[lost].sum())
+            risk = Risk(pool, texts, heirs, most_s, MARGIN * most_s, inherited, beside=uncopied[lost].sum())
+            risks[row] = replace(risk, copy_gain=GUEST_COPY_GAIN)
     worst = sorted({pool.zones[row]: row for row in risks}.values(), key=lambda row: -risks[row].prefill_s)[:2]
     if len(worst) == 2 and _fears_two_helpers(pool):
         # Two at once may also spend the time for the wait so far, since the last to be prefilled had waited least.
