@@ -243,7 +243,21 @@ def test_the_copies_allow_for_two_helpers_to_be_lost_at_once(helpers, tokens):
     assert plan.orders or Risk(pool, pool.host > 0, ~np.isin(pool.rows, [1, 2]), plan.lost[1].most_s).fits
 
 
+@pytest.mark.parametrize(("losses", "keeper", "fits"), [(2, 2, False), (2, 0, True), (1, 2, True)])
+def test_with_room_for_two_losses_a_helper_may_be_lost_with_the_one_that_has_its_copies(losses, keeper, fits):
+    """A copy at home will do, since the home's loss is a failover."""
+    pool = snapshot(6, [2000] * 3, host=1, lacks={(keeper, column): 0 for column in range(3)}, losses=losses)
+    risk = make_plan(pool).lost[1]
+    assert risk.fits == fits and risk.heirs[keeper] == fits
+
+
 @pytest.mark.parametrize(("left_s", "row"), [(1.0, 0), (4.0, 1)])
 def test_a_lost_helpers_text_goes_to_a_crowded_cache_that_has_it_only_if_any_other_would_be_late(left_s, row):
     pool = snapshot([verifier(room=300), verifier()], [2000], host=-1, lacks={(0, 0): 11}, left_s=left_s)
     assert [move.row for move in make_plan(pool).moves] == [row]
+
+
+@pytest.mark.parametrize(("host", "worth"), [(0, True), (1, False)])
+def test_a_guests_copy_must_save_more_than_that_of_a_text_at_home(host, worth):
+    plan = make_plan(snapshot(3, [100] * 8, host=host, to_come=40, losses=1))
+    assert (plan.lost[1] if host else plan.failover).worth.all() == worth

@@ -288,7 +288,7 @@ def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
     A site's loss of all is under HOME.
     """
     risks: dict[int, Risk] = {}
-    holder, least_s = np.where(pool.leaving[pool.host], HOME, pool.host), pool.least_hosting_s
+    holder = np.where(pool.leaving[pool.host], HOME, pool.host)
     held = np.bincount(holder[holder > HOME], pool.whole[holder > HOME], len(pool.rows))
     quickest = sorted(pool.rates * pool.staying)[-2:]
     little = pool.speeds[HOME].chunk_s * min(quickest)  # as on most of a wide pool
@@ -307,16 +307,38 @@ def helpers_lost(pool: Snapshot) -> dict[int, Risk]:
             risks[row] = replace(risk, copy_gain=GUEST_COPY_GAIN)
     worst = sorted({pool.zones[row]: row for row in risks}.values(), key=lambda row: -risks[row].prefill_s)[:2]
     if len(worst) == 2 and _fears_two_helpers(pool):
-        # Two at once may also spend the time for the wait so far, since the last to be prefilled had waited least.
-        most_s = min(max(hosting_slack_s(pool.speeds[row], pool.speeds[HOME]), least_s) for row in worst)
+        most_s = _two_helpers_s(pool, worst)
         first, second = risks[worst[0]], risks[worst[1]]
         texts, heirs = first.texts | second.texts, first.heirs & second.heirs
         both = Risk(pool, texts, heirs, most_s, MARGIN * most_s, first.inherited + second.inherited)
         risks |= {row: max(risks[row], both, key=lambda risk: risk.prefill_s / risk.most_s) for row in worst}
+    if _fears_two_helpers(pool):
+        risks = {row: _with_its_copies(risk, row) for row, risk in risks.items()}
     if pool.cell.on_site:
         most_s = failover_s(pool.speeds[HOME])
         risks[HOME] = Risk(pool, pool.host > HOME, pool.rows == HOME, most_s, MARGIN * most_s)
     return risks
+
+
+def _two_helpers_s(pool: Snapshot, rows: list[int]) -> float:
+    """Two at once may also spend the time for the wait so far, since the last to be prefilled had waited least."""
+    slack_s = min(hosting_slack_s(pool.speeds[row], pool.speeds[HOME]) for row in rows)
+    return max(slack_s, pool.least_hosting_s)
+
+
+def _with_its_copies(risk: Risk, row: int) -> Risk:
+    """That loss, or a worse one that also takes the helper which has the most of its texts' only copies."""
+    pool, texts = risk.pool, risk.texts & risk.pool.admitted
+    others = np.flatnonzero(risk.heirs & (pool.rows > HOME)).tolist()
+    lacking = {other: pool.least(pool.cold, risk.heirs & ~pool.together[other]) @ texts for other in others}
+    if not lacking:
+        return risk
+    keeper = max(lacking, key=lacking.__getitem__)
+    heirs, most_s = risk.heirs & ~pool.together[keeper], _two_helpers_s(pool, [row, keeper])
+    if lacking[keeper] <= pool.least(pool.cold, risk.heirs) @ texts or not heirs.any():
+        return risk
+    both = Risk(pool, risk.texts, heirs, most_s, MARGIN * most_s, risk.inherited + int(pool.running[keeper]))
+    return max(risk, both, key=lambda each: each.prefill_s / each.most_s)
 
 
 def heirs_lost(pool: Snapshot, heirs: Flags) -> list[Risk]:
