@@ -485,6 +485,8 @@ class Primary:
             membership.retired = []
         if self.doubt.missing and not all(record.unmerged for record in membership.binding):
             return  # a successor would not know of the doubt
+        if not held:
+            return
         joining, late = self.in_sync.joining, self.in_sync.late
         confirmed = quorum.confirmed(followers, self._binding(), joining, late, self.site.slow())
         while held and held[0].seq <= confirmed and held[0].written <= self._copy.synced:
