@@ -89,3 +89,13 @@ The lateness was worst after the home had returned, while it caught up. I did no
 
 The simulated test came to fail again as other work grew. Each link was spoken to at every second round, and a late process's rounds are long. So refused phones asked for relays, which took over a quarter of its time.
 It now speaks at every round once its ticks are 0.1 s late, and its lateness fell from 0.3 s to 0.06 s. Rests had only added to those waits, so they now shrink from that point on (d77d325).
+
+## A hub's busiest cell in a surge
+
+In `push-alert` on real processes, nearly every refusal is for CPU, at the hub's busiest cell. Its heirs' CPU holds it to 700 to 800 seats, and its riders get 8 to 10 tokens a second. Two ideas did not help. Each figure is one run of the first 62 s.
+
+| Design | On time | Why it was dropped |
+| --- | --- | --- |
+| As it is | 87.9% | |
+| A calm tick counts as work for all of the time that it covers, so that an idle heir looks less slow | 87.2% | The limit had already risen when the crowd reached it. It also made a simulated resume on slow heirs take 5.3 s. |
+| A cell of over 425 riders gets more of the verifier, to free its seats sooner | 81.0%; 81.5% | These two ran side by side on a busy host, so they show little. `push-alert-lost` had 36.4%, where other runs had 34% to 37%. |

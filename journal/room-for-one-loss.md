@@ -26,6 +26,46 @@ A copy frees its text's part of the budget for as long as the reply lasts, and c
 The top is flat, and the differences beside it are about those between seeds. But never copying shuts a cell that has a few long replies, so two kinds are copied whatever they cost: a text that would take much of one heir's time, and a reply with over 12 s to go.
 I first left dear texts uncopied in a drain too, and then tried a lower aim for the failover, of 0.64 of its limit. Both shut cells. A move now copies every text.
 
+### A guest's copy
+
+Real runs of `line-overloaded` prefilled each prompt 1.2 times, and simulated ones 1.1. Copying feeds on itself: it lets more sessions in, which slows the heirs' prefill, which shrinks the budget and makes more copies look worth their cost.
+By arithmetic, a token's copy pays if enough of the reply is still to come, whatever the text's length. That rule did no better, and ran away when it was set to break even. These are simulated.
+
+| Rule | On time | Whole | Tokens/s | Times prefilled |
+| --- | --- | --- | --- | --- |
+| As above, with 2.5 | 60.8% | 91.2% | 5,749 | 1.10 |
+| By what is to come, gaining 1 time its cost | 55.6% | 83.6% | 5,314 | 1.49 |
+| 1.4 times | 58.8% | 87.7% | 5,557 | 1.35 |
+| 2 times | 61.7% | 91.7% | 5,758 | 1.10 |
+| 9 times | 62.5% | 90.3% | 5,717 | 1.02 |
+
+These are real, side by side on one machine, and have [a stricter door](the-door.md#on-time-or-answered-at-all) that was later undone.
+
+| A copy must gain | On time | Whole | Tokens/s | Times prefilled | CPU for a token |
+| --- | --- | --- | --- | --- | --- |
+| 2.5 times | 60.2% | 87.5% | 5,522 | 1.20 | 511 µs |
+| **4 times** | 62.7% | 87.5% | 5,545 | 1.04 | 477 µs |
+| 8 times | 63.4% | 87.0% | 5,477 | 1.03 | 478 µs |
+
+With a verifier lost, 4 took on time from 55.1% to 57.5%, with the same tokens. It did nothing for `push-alert`, so it applies only to guests.
+
+What is left is the budget itself. With no copies a verifier held 36,000 tokens of guests, which is four fifths of what I reckon that the other two can prefill within the 2 s. Spending the last fifth would give about 8% more tokens, and leave no margin.
+
+## A helper and its copies
+
+With `losses = 2`, the forecast supposed the loss of the two helpers with the most cold text. It did not suppose that of a helper and the one that has its copies.
+A change of the door happened to give a pool of seven such guests, and killing two servers made one wait 2.03 to 2.37 s at 13 of 16 moments. Ten other seeds showed nothing, with that change or without.
+
+Each helper's risk now also supposes the loss of the one that has most of its texts' only copies (`_with_its_copies` in `pool/risks.py`). A copy at home is enough, since the home's loss is a failover.
+The same 16 moments then kept the promises, though in a run that had gone otherwise. In three seeds that pool admitted 134 to 141 riders in 30 s, where it had admitted 142 to 146, and made as many tokens.
+
+## Holding replies back after a loss
+
+Near its limit, a cell gives only due turns, so that its replies grow no faster than they are copied. After `hub-lost`'s crash the surviving hub has dozens of times the text that its three weak heirs have time for, so that held the whole fleet to their 22,000 tokens a second.
+It also kept the text alive. Replies that run freely end, and take their text with them. So after a loss a cell lets them run if they would all end before their copies could catch up (`_ends_sooner` in `pool/plan.py`).
+
+In two real runs, the outage's second ten seconds gave 31,700 and 30,500 tokens a second, and the whole runs 48,712 and 50,554. That hub's verifier is now the limit. The time until a second loss fits again was not measured.
+
 ## What one loss costs
 
 Five crowded caches of 32,000 tokens, simulated, with one server drained:
@@ -47,7 +87,7 @@ With a pause of one more server during that drain, the longest wait was 4.3 to 4
 At first a newcomer went to any helper whose line of prompts was clearly shorter than her home's. Among seven equally full verifiers one always is, by chance. Nearly half of the sessions became guests, whose loss has 2 s and not 5, so they needed copies.
 Those cells admitted 113 to 133 riders where 0.6.0 admitted 129 to 136, and the loss of two servers made guests wait up to 2.54 s, though `losses` was 2. Now a line counts only at a helper that has free slots, or quicker turns. The same fleets admit 126 to 135, and wait 1.68 s at most.
 
-The forecast still supposes the loss of the two helpers with the most cold text, and not of a host and the holder of its copies. That pair is what made the guests late, and it is now rare but not ruled out.
+What made those guests late was the loss of [a host and the holder of its copies](#a-helper-and-its-copies).
 
 ## At a surge's peak
 

@@ -69,3 +69,19 @@ Its idle time had another cause. After each batch the owner waited up to 1.5 ms 
 
 Longer rounds made each worker's verifier look slower to the forecast, so it copied more: 2.3 prefills of each prompt, against 1.9. The second row, the second run of the third, and the last also have [a form of the rule for roomy helpers](runs-on-helpers.md#a-helper-with-free-slots), so the rows differ in more than one thing.
 The simulator gives 23,400. What is left is that batches are now smaller, at 212 of 384 slots, and that real runs copy more.
+
+## Six more tries at a crowded hub
+
+Real workers answer too late for the very next batch, so each has a slice in every other one. I tried to fill those batches in the first 45 s of `twin-hubs`, which have no fault. Each row is one real run, and the figure is for its last 23 s.
+
+| Design | Tokens/s | Times prefilled | Checks in a batch of the larger hub |
+| --- | --- | --- | --- |
+| As it is | 22,756 | 1.64 | 230 |
+| A queued batch waits, if the running one's sessions could fill it | 22,610 | 1.53 | 209 |
+| A round has two batches, now that the owner queues early | 22,714 | 2.21 | 280 |
+| Both | 22,815 | 2.26 | 286 |
+| The first, and a worker queues a slice that is half full | 23,107 | 1.42 | 216 |
+| The first, and one that is a quarter full | 22,589 | 1.65 | 235 |
+| A helper with free slots need gain nothing | 21,951 | 1.98 | 181 |
+
+None is clear of the noise but the last, which is worse, and none was kept. The first did not even fill the smaller hub's batches. I suppose that its phones have orders to draft, which they seldom fill, and such a session does not run ahead.

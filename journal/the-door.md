@@ -43,6 +43,28 @@ These are simulated, for two seeds of a `line` that is cut to its loss, with [th
 
 The price is that those few wait longer. In a heavy overload waits pass 15 s anyway, and little changes: with 10 s, `line-overloaded` had 61.6% on time and 91.1% whole.
 
+## On time, or answered at all
+
+In `line-overloaded`, a quarter of a surge's seats went to riders who were late already. And for a minute afterwards a fifth of the first asks were refused, though there were seats for nearly twice as many, since the refused kept the line full.
+So I gave the refused less of it. These are simulated.
+
+| Of the line: at first, after a long wait, and when owed a seat | On time | Whole | Tokens/s |
+| --- | --- | --- | --- |
+| **0.3, 0.8 and 1.3** | 60.8% | 91.2% | 5,749 |
+| 0.2, 0.55 and 1.2 | 65.8% | 89.8% | 5,705 |
+| 0.15, 0.4 and 1.3 | 67.6% | 88.7% | 5,615 |
+| 0.15, 0.4 and 1.0, and one seat in ten is owed | 69.7% | 88.9% | 5,615 |
+| 0.05, 0.2 and 1.0, and one in ten | 70.3% | 88.4% | 5,601 |
+
+I had expected that to be free, since the verifiers are busy either way. But a rider leaves after 60 s. One who is put off can be served once the backlog has gone, in time that is otherwise spare, and so leaves her seat to one who is about to give up.
+With a verifier lost, the fourth row took on time from 54.9% to 62.8%, and whole from 87.1% to 83.1%.
+
+On real processes, 0.2, 0.6 and 1.2 (e5b204ea) gave 59.1% and 60.2% on time, 87.5% whole, and 5,553 and 5,522 tokens/s. Another host had given 56.8%, 89.6% and 5,665 without it.
+So about three riders come to be on time for two who are never answered. That is no clear gain, and it was undone. It had also failed two tests. One wanted a newcomer admitted during a crowded drain. The other showed [a hole in the forecast](room-for-one-loss.md#a-helper-and-its-copies), which is mended.
+
+**Keeping some readers in text.** In `push-alert-lost`, over a third of all riders are admitted at once and run out of text later. Below reading speed nobody has a reader's deadline, so I kept it for those who had not yet run out.
+For all of them, or for a random half, it changed nothing: of about 1,300 who were admitted in the ten seconds after the crash's first three, under ten were on time, as before. I suppose that the survivors give only due turns then, so that no bid counts. It was not kept.
+
 ## One status for each request
 
 A request's state was spread over several sets and flags, and each change had to keep them in step. `engine/seating/pending.py` now gives it one status, with a table of the allowed moves. The session manager was split by job at the same time.

@@ -47,6 +47,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A drain went ahead before the latest phones had spare links](drain-with-no-spare-link.md) | partly fixed | the review of 0.3.0 |
 | [A cell of long replies outgrew its budget, and shut the cell of its heir](full-cell-shuts-its-heir.md) | partly fixed | the tester of the budget. More was found by the tester of that fix. |
 | [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
+| [A swamped server hands over just after it has admitted riders](handover-before-a-first-token.md) | open | a test |
 | [An idle link between servers stays clogged after a cut](idle-link-stays-clogged.md) | open | `chaos` |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |

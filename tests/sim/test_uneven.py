@@ -17,6 +17,7 @@ from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.radio import Handset
 from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.visitors import App
+from draftcell.lab.sim.world import LateError
 from draftcell.pool.forecast import MARGIN, hosting, hosting_slack_s
 from draftcell.pool.risks import helpers_lost
 from draftcell.protocol.limits import SEAT_KEPT_S
@@ -84,6 +85,13 @@ def test_an_app_that_restarts_gets_the_rest_of_its_reply_from_a_process_with_no_
 def test_a_process_that_is_far_too_slow_keeps_the_2_s():
     riders = {"count": 500, "join_s": [0, 2], "reply_tokens": 1000}
     running(riders, max_batch=32, fixed_ms=20, hardware=Hardware(call_s=45e-6), for_s=10).conclude()
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="handover-before-a-first-token.md")
+def test_such_a_process_keeps_them_whenever_it_comes_to_hand_over():
+    riders = {"count": 500, "join_s": [0, 2], "reply_tokens": 1000}
+    for call_us in range(48, 64):
+        running(riders, max_batch=32, fixed_ms=20, hardware=Hardware(call_s=call_us * 1e-6), for_s=5).conclude()
 
 
 def test_a_slow_station_seats_more_than_its_own_verifier_could_while_the_pool_is_roomy():
