@@ -54,6 +54,8 @@ It ends both of those cases and that cost. In exchange, a wrong date can [take l
 Three real servers were stopped while a rider was erased in a real etcd. They were then restarted with both clocks put back by the 20 s or so that had passed.
 At d17fae9c the earlier reply stayed on all three disks, and `erase --id` exited with 0. With this fix it stayed on none. Each was run twice.
 
+A tester then had the dates 15 s ahead before a freeze of 20 s, and put them right at the thaw. The erased reply was served, though the first fix alone had erased it, since a right date bore any age out. The date is now counted on from the last reading of the store.
+
 ## What is left
 
 A machine whose date was ahead of the command's before the freeze can spare a reply from up to that long before the erasure. The first fix still catches that, unless the store was out of reach, the process is new, or the date was ahead by about as long as the freeze.

@@ -80,6 +80,19 @@ def test_a_date_that_was_wrong_before_the_freeze_spares_no_earlier_reply(ahead_s
     assert_erased(sim, erasure)
 
 
+def test_a_date_that_was_ahead_spares_no_earlier_reply_for_being_put_right_at_the_thaw():
+    sim, ahead_s = running(QUIET, for_s=4), 30
+    for machine in sim.machines.values():
+        put_date_on(machine, ahead_s)
+    sim.watch.erased.add(reply(sim, wire.Ask(1, EARLIER)).all(wire.Admit)[0].session)
+    erasure = stamped(sim, after_s=1)
+    wake, _ = erased_in_a_pause(sim, list(sim.machines.values()), erasure=erasure)
+    for machine in sim.machines.values():
+        put_date_on(machine, PAUSED_S - ahead_s)
+    wake()
+    assert_erased(sim, erasure)
+
+
 def late_in_an_outage(*riders, servers=3, ahead_s=0):
     """No server has read the store for so long that an erasure's age cannot give a freeze away."""
     sim = running(*riders or [QUIET], servers=servers, for_s=4)

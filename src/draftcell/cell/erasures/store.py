@@ -33,6 +33,7 @@ def date_bears_out(erasure: bytes, age_s: float, date: float) -> bool:
 class HeldReading(NamedTuple):
     sums: bytes
     asked_at: float
+    asked_on: float  # the date
     until: float
     done: Callable[[], object]
     failed: Callable[[str], object]
@@ -59,6 +60,7 @@ class ErasureStore(Records):
         self._busy = False
         self._back_at: float | None = None  # when the store first answered, since a start or a read that failed
         self._had_all_at = -inf  # this process has every erasure that the store had then
+        self._had_all_on = -inf  # the date of that
         self._failed_tries = 0
         self._retry_at = self._put_back_at = clock.time()
         self._look_at = clock.time() + LATE_S
@@ -72,7 +74,7 @@ class ErasureStore(Records):
             if self._back_at is None:
                 self._back_at = now
             pass_on = partial(done, reading.of_record())
-            self._held.append(HeldReading(self._sums, asked_at, now + ABSENT_S, pass_on, failed))
+            self._held.append(HeldReading(self._sums, asked_at, asked_on, now + ABSENT_S, pass_on, failed))
             self.tick(now)
 
         def unanswered(reason: str) -> None:
@@ -80,6 +82,7 @@ class ErasureStore(Records):
             failed(reason)
 
         self.read_at = asked_at = self._clock.time()
+        asked_on = self._clock.date()
         self._look_at = self.read_at + LOOK_EVERY_S
         self._store.read(cell, answered, unanswered)
 
@@ -99,7 +102,8 @@ class ErasureStore(Records):
             if unread:
                 held.failed("this server is still reading the fleet's erasures")
             else:
-                self._had_all_at = max(self._had_all_at, held.asked_at)
+                if held.asked_at > self._had_all_at:
+                    self._had_all_at, self._had_all_on = held.asked_at, held.asked_on
                 held.done()
         if now >= self._look_at:
             self.read(0, lambda reading: None, lambda reason: None)
@@ -122,9 +126,12 @@ class ErasureStore(Records):
         An erasure that is new here reached the store after this process last had all of the store's. If it seems older
         than that, it was slow to reach the store, or the sessions here are older than they seem. Unless its date shows
         the first, it must spare none. So this catches most freezes that a wrong date hides from `KnownBirths.spare`.
+
+        The date is counted on from that reading, since one that was put right after a freeze would bear any age out.
         """
-        since_s, date = self._clock.time() - self._had_all_at, self._clock.date()
+        since_s = self._clock.time() - self._had_all_at
         too_old = [erasure for erasure, age_s in ages_s.items() if CLOCK_RATE * age_s > since_s]
+        date = self._had_all_on + since_s
         suspect = b"".join(erasure for erasure in too_old if not date_bears_out(erasure, ages_s[erasure], date))
         if not suspect:
             return ages_s
