@@ -40,7 +40,7 @@ The phone never quotes such a session, since the cell's blocks may be those of t
 
 ## The first measurements
 
-The goal was 1,000 streams at reading speed, and under 50 ms added to a first token at p99. The streams held, and the 50 ms was missed until [the second attempt](#the-second-attempt). A cell has 1,000 seats, so the runs have 980 streams, and the probes and the staff have the rest.
+The goal was 1,000 streams at reading speed, and under 50 ms added to a first token at p99. The streams held, and the 50 ms was missed in long runs until [the third attempt](#the-third-attempt). A cell has 1,000 seats, so the runs have 980 streams, and the probes and the staff have the rest.
 
 `benchmarks/station_gateway.py` ran on four cores of a virtual machine whose other 28 were busy. The three servers and the callers shared those four. There was no TLS, and the model was the stand-in. A p99 is of 200 or 240 probes each way, so it is their second or third worst.
 
@@ -130,10 +130,77 @@ A run of 150 s, at a load of 31, added 25, 48 and **136 ms**, and the gateway to
 
 No text was wrong and no probe was refused. A cell has 1,000 seats in all, so no run can have 1,000 streams and a probe. Of the 996, the cell seated 994 beside the probes. Of 1,000 it seated 999, which ran at 5.1 tokens a second, and refused half of the probes.
 
+### What was left
+
+That collection still stopped a full gateway for over a second, which no run here was long enough to show. At four fifths of a core it has little slack, and a neighbour on that core undoes all of this: one run with a crowded core added 553 ms at p99. TLS was not measured.
+Only a link that carries many riders, or a second process, would halve its CPU. Neither was built.
+
+## The third attempt
+
+**With 1,000 streams for six minutes and no TLS, the gateway added 34, 37 and 27 ms at p99, where the code before added 94, 51 and 204. One more run, beside which tests ran, added 141. With TLS it added 311, so the goal is not met there.**
+
+### A harder benchmark
+
+- A cell has 1,000 seats, so 1,000 streams left none for a probe. With the seats as they are, 3% of the probes were refused, by either way. The benchmark now starts its servers with 1,100. The gateway is not altered.
+- Each stream used to be one rider's for the whole run. Now a reply has 100 to 1,500 tokens, a tenth of the riders hang up, and a new rider takes each place. With the probes, some 15 come each second, so after a minute or so every newcomer displaces an idle rider.
+- It lasts six minutes, and prints how many streams were open and the longest pause of any.
+
+### Where the time went
+
+The guess was the idle riders' phones. That was only partly right. In a trace of the old code, the gateway took 51% of its core with few idle riders, 58% with nearly a thousand, and 66% as soon as it began to let them go.
+To make room it searched every rider for the one who had been away longest, and every stored response for hers. That was 9.4% of a profile, or about 4 ms, and all of it stood before a newcomer's first token.
+Idle riders are now kept in order, and responses are indexed by phone. All that a request does before its stream begins fell from 11.4% of a profile to 2.2%.
+
+The other guess was right. The full collection took 1,039 ms, walked some 600,000 objects and found 618. Streams paused for 2.0 to 2.2 s in all three runs, and in one of them three probes were refused.
+
+### Can the collection go?
+
+It exists so that erased text does not stay in a cycle. The second attempt had broken the cycles of requests that succeed. A test now gives a request each of ten fates with the collector off, and searches the garbage for its text.
+**All five kinds of refusal and bad request that it first tried left the prompt there.** A `Reply` raised the error that it kept, and so was in a cycle with that error's traceback. The gateway and its body reader each kept an error in a frame of its own traceback too.
+
+Reading for more found two holders that [no collection would have freed](bugs/gateway-kept-its-last-request.md), and one cycle that is not ours to break: a Jinja template with a macro leaves its messages in one at every rendering.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the five minutes | A second in 300 is under 1% of riders, so p99 could pass. But every stream would stop for 2 s that often. |
+| Collect hourly, and trust the test | A template with a macro would keep every prompt for up to an hour |
+| Look for garbage in a forked child, and collect only if it finds some | Such a template always leaves some. Not built. |
+| Freeze all objects before a body is read, and collect after it | Nearly free, but the full collection would have to thaw the imports too. Not built. |
+| **Young collections between readings, and a full one on suspicion** | Kept |
+
+- A template's cycle is made and dropped within one reading. So a young collection that never runs during a reading always finds it young.
+- Young collections had cost 50 ms when they came every few seconds. Ten a second cost 3 to 4 ms each, or 3 to 4% of the core. That gives back about half of what making room saved.
+- A first version waited 5 s between them until the gateway was crowded. As the riders joined, one took 107 ms.
+- Any other cycle with text is likely to be an error's, whose traceback holds the HTTP request. So ended requests are held weakly, and if one is alive after 75 s, the full collection comes every five minutes as before. So it does with under 100 riders, where it is cheap.
+- An error in a round of enquiries holds phones and no request. So a closed phone now drops its text.
+
+After 325 s with TLS and thousands of riders let go, a forced full collection walked 560,000 objects in 773 ms and found no garbage.
+
+### The runs
+
+Each had 3,600 probes each way and 1,000 streams at the median, never fewer than 988, at 5.1 or 5.2 tokens a second. No text was wrong. The gateway had one core and the rest had four, of a virtual machine with 32 that other work kept busy.
+
+| In the order run | Machine's load | Probes late at p99; at worst | The gateway's core | Longest pause of a stream | p99 through it; direct | Added at p50 | p90 | p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Old, traced, beside tests | 16 | 4; 10 ms | 74% | 2.18 s | 207; 113 ms | 14 | 19 | 94 |
+| New but for the errors' cycles, traced, beside tests | 22 | 4; 12 | 66% | 0.60 | 137; 118 | 11 | 10 | 20 |
+| New but for the closed phone's text, beside tests and the type checker | 33 | 5; 23 | 74% | 0.99 | 295; 154 | 16 | 35 | **141** |
+| Old | 28 | 2; 6 | 75% | 2.07 | 144; 93 | 16 | 25 | 51 |
+| New | 35 | 3; 8 | 76% | 0.62 | 130; 96 | 19 | 22 | **34** |
+| New, with TLS | 36 | 7; 22 | 97% | 0.92 | 464; 153 | 40 | 72 | **311** |
+| New | 33 | 4; 8 | 80% | 0.81 | 138; 101 | 20 | 25 | **37** |
+| Old | 22 | 3; 13 | 82% | 2.01 | 319; 115 | 21 | 46 | 204 |
+| New | 29 | 6; 13 | 82% | 0.79 | 175; 148 | 23 | 34 | **27** |
+| New, with TLS and 500 streams in batches of 38 ms | 20 | 4; 13 | 64% | 0.78 | 238; 197 | 12 | 15 | 41 |
+
+The 141 was not traced. The tests shared the cores of the cell and the callers, and the gateway waited for its own 3% of the time, but so it did in the run that gave 27.
+One other run with TLS is left out, since a profiler stopped the gateway during it. The median and the CPU did not improve by more than the machine varies. The gain is in the tail.
+
 ### What is left
 
-That collection still stops a full gateway for over a second, which no run here was long enough to show. At four fifths of a core it has little slack, and a neighbour on that core undoes all of this: one run with a crowded core added 553 ms at p99. TLS was not measured.
-Only a link that carries many riders, or a second process, would halve its CPU. Neither was built.
+- The hourly collection stops a full gateway as the old one did. No run was long enough to meet it.
+- At four fifths of a core there is still little slack, and TLS uses it up. The profile is flat, and its dearest lines are those that first touch a rider's objects, so it is probably waiting for memory.
+- These were estimated from a profile at 2 to 3% of the core each, and not built: closing an idle phone's spare links, slowing its ticks, and `aiofastnet` for the callers' TLS. Only a link that carries many riders would change the order of the cost.
 
 ## The playbook
 

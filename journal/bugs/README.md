@@ -455,3 +455,4 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A renewed token shared the old one's denial at a station's gateway](renewed-token-shares-a-denial.md) | fixed | a tester of saved state and the rules |
 | [An edition that no server could take moved a cell, and then blocked every handover](edition-that-nobody-can-take.md) | fixed | a test of refused secrets |
 | [A verifier that started on crowded cores kept refusing riders](crowded-start-keeps-its-costs.md) | fixed | a tester of the vLLM engine |
+| [A gateway kept the text of requests that had ended](gateway-kept-its-last-request.md) | fixed | the author of a change to its garbage collection |
