@@ -216,6 +216,8 @@ def measure(fleet, url, gateway, primary, streams, probes):
     print(f"the machine's load was {os.getloadavg()[1]:.0f}, on {os.cpu_count()} cores")
     ours.send("end")
     reader.join()
+    if reader.exitcode:
+        sys.exit("the streams' reader failed, so the gateway may have had no load")
     report(waits_s)
 
 
