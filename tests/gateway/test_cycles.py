@@ -1,4 +1,4 @@
-"""A gateway lets go of a request's text with no full collection, or else sees that it needs one."""
+"""A gateway lets go of a request's text with no full collection, and has one for what its libraries leave."""
 
 import asyncio
 import gc
@@ -47,9 +47,9 @@ def garbage_with_text():
     finally:
         gc.set_debug(0)
     garbage, gc.garbage[:] = list(gc.garbage), []
-    dead = set(map(id, garbage))
-    find = partial(holders, garbage, beyond=lambda each: gc.is_tracked(each) and id(each) not in dead)
-    return find(PROMPT, REPLY[:2]) + find(text_of(REPLY[:2]))
+    plain = [inner for inner in gc.get_referents(*garbage) if not gc.is_tracked(inner)]
+    plain += [each for each in garbage if type(each) is list and all(type(item) is int for item in each)]
+    return holders(plain, PROMPT, REPLY[:2]) + holders(plain, text_of(REPLY[:2]))
 
 
 class Station:
@@ -168,6 +168,16 @@ def test_a_request_leaves_no_text_in_a_cycle(monkeypatch, path, stream, fate):
     uvloop.run(run())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gateway-kept-its-last-request.md")
+@in_loop
+async def test_a_request_that_has_no_route_leaves_no_text_in_a_cycle(monkeypatch):
+    async with station(monkeypatch) as at:
+        with collector_off():
+            await at.status("embeddings", BODIES["responses"])
+            await at.status("responses", OTHER)
+            assert garbage_with_text() == []
+
+
 @in_loop
 async def test_an_idle_connection_is_closed_since_it_holds_its_last_request(monkeypatch):
     monkeypatch.setattr(app, "KEEP_ALIVE_S", 0.05)
@@ -193,21 +203,6 @@ async def test_a_reader_keeps_nothing_of_its_last_body():
             await asyncio.sleep(0.01)
 
 
-@pytest.mark.parametrize(
-    ("since_s", "crowded", "suspected", "due"),
-    [
-        (299, False, True, False),
-        (300, False, False, True),
-        (299, True, True, False),
-        (300, True, True, True),
-        (3599, True, False, False),
-        (3600, True, False, True),
-    ],
-)
-def test_only_a_crowded_gateway_that_suspects_nothing_puts_off_its_full_collection(since_s, crowded, suspected, due):
-    assert collector.full_is_due(since_s, crowded, suspected) is due
-
-
 def collect_for(seconds, chosen, began):
     for second in range(seconds + 1):
         chosen.collect(began + second)
@@ -215,10 +210,10 @@ def collect_for(seconds, chosen, began):
 
 @pytest.mark.parametrize("reading_s", [1, 310])
 @in_loop
-async def test_a_cycle_that_is_made_while_a_body_is_read_is_freed_in_a_crowded_gateway(reading_s):
+async def test_a_cycle_that_is_made_while_a_body_is_read_is_freed(reading_s):
     """By the next young collection, or else by a second full one, if the first came during the reading."""
     reader, made, collected = readers.BodyReader("test"), threading.Event(), threading.Event()
-    chosen = collector.Collector([reader], lambda: collector.CROWD)
+    chosen = collector.Collector([reader])
 
     def read():
         messages = Messages()
@@ -239,29 +234,17 @@ async def test_a_cycle_that_is_made_while_a_body_is_read_is_freed_in_a_crowded_g
         assert left() is None
 
 
-@pytest.mark.parametrize("leaks", [False, True])
 @in_loop
-async def test_a_crowded_gateway_collects_in_full_if_an_ended_request_is_left_in_a_cycle(monkeypatch, leaks):
-    old_cycles, gateways, answer = weakref.WeakSet(), [], app.Gateway._answer
-
-    async def leaving_a_cycle(gateway, http, *more):
-        old_cycles.add(cycle := Messages())
-        cycle.request = http if leaks else None
-        gateways.append(gateway)
-        gc.collect(1)
-        return await answer(gateway, http, *more)
-
-    monkeypatch.setattr(app.Gateway, "_answer", leaving_a_cycle)
-    monkeypatch.setattr(collector, "CROWD", 1)
-    async with station(monkeypatch) as at:
-        with collector_off():
-            await ends(at, "responses", OTHER)
-            chosen = gateways[0].collector
-            async with asyncio.timeout(20):
-                while chosen._ended and not leaks:
-                    await asyncio.sleep(0.01)
-            collect_for(300, chosen, time.monotonic())
-            assert len(old_cycles) == (0 if leaks else 1)
+async def test_an_old_cycle_is_freed_after_five_minutes_though_nothing_shows_that_it_is_there():
+    with collector_off():
+        chosen, began = collector.Collector([]), time.monotonic()
+        left = weakref.ref(messages := Messages())
+        chosen.collect(began)
+        del messages
+        collect_for(10, chosen, began)
+        assert left() is not None
+        collect_for(300, chosen, began)
+        assert left() is None
 
 
 @in_loop

@@ -42,7 +42,7 @@ from draftcell.gateway.bodies import (
     Shared,
     WantedReply,
 )
-from draftcell.gateway.collector import KEEP_ALIVE_S, Collector
+from draftcell.gateway.collector import Collector
 from draftcell.gateway.completions import Completion
 from draftcell.gateway.errors import REQUEST_ID, ApiError, bad_field, bad_key, from_client, from_objection
 from draftcell.gateway.events import stream
@@ -70,6 +70,7 @@ from draftcell.sessions.erasures import owner
 
 SHORT_BODY_BYTES = 1 << 14  # these have a thread of their own, and never wait for a long one
 SHUTDOWN_S = 1.0
+KEEP_ALIVE_S = 65.0  # for an idle connection, which holds its last request. Proxies keep theirs for a minute.
 WRITINGS = 3  # of one request, since the cell's model may change again meanwhile
 # For text, if a request sets no limit. OpenAI then has none, but a cell keeps room in its cache for all that a reply
 # may become, so each such request would take the place of many. See journal/thinking.md.
@@ -139,7 +140,7 @@ class Gateway:
         self._readers = BodyReader("short bodies"), BodyReader("long bodies")
         self._memory = ResponseMemory()
         self._riders = riders(self._memory) if riders else None
-        self.collector = Collector(self._readers, self._riders.count if self._riders else lambda: 0)
+        self.collector = Collector(self._readers)
         self._metrics = Metrics(pool, ROUTES)
         self._rules = Rules()  # as a phone last heard them
         self._draining = False
@@ -197,8 +198,6 @@ class Gateway:
             response = await self._if_allowed(request, handler)
         except (ApiError, ClientError, web.HTTPClientError) as error:
             response = _api_error(request, error).response()
-        finally:
-            self.collector.watch(request)
         known = RIDER in request or self._access.has_key(request.headers.get(hdrs.AUTHORIZATION, ""))
         if self._riders is not None and not known:
             response.force_close()  # or a stranger who shows any token could keep a connection

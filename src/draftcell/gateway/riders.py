@@ -91,9 +91,6 @@ class Riders:
         self._turnstile = Turnstile()
         self._signing_in: set[GatewayRider] = set()  # a move takes their phones along too
 
-    def count(self) -> int:
-        return len(self._riders)
-
     @asynccontextmanager
     async def signed_in(self, token: str) -> AsyncIterator[GatewayRider]:
         """The token's rider, who is kept until the block ends. Raises an `ApiError` if the cell denies it."""
