@@ -10,6 +10,7 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | Bug | State | Found by |
 | --- | --- | --- |
 | [Riders with no drafter sit out batches that have room](riders-with-no-drafter-sit-out.md) | open | the benchmark beside `vllm serve` |
+| [A gateway kept the text of requests that had ended](gateway-kept-its-last-request.md) | partly fixed | the author of a change to its garbage collection |
 | [A new primary refused every newcomer for 10 s](seats-kept-for-riders-who-left.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
 | [A hub's servers cannot start on conda-forge's Python](hub-needs-memfd.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
 | [Machines that were frozen with their clocks keep and serve erased text](frozen-machine-spares-erased-text.md) | fixed, or impossible | a tester of erasures |
@@ -455,4 +456,3 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A renewed token shared the old one's denial at a station's gateway](renewed-token-shares-a-denial.md) | fixed | a tester of saved state and the rules |
 | [An edition that no server could take moved a cell, and then blocked every handover](edition-that-nobody-can-take.md) | fixed | a test of refused secrets |
 | [A verifier that started on crowded cores kept refusing riders](crowded-start-keeps-its-costs.md) | fixed | a tester of the vLLM engine |
-| [A gateway kept the text of requests that had ended](gateway-kept-its-last-request.md) | fixed | the author of a change to its garbage collection |

@@ -1,6 +1,6 @@
 # A gateway kept the text of requests that had ended
 
-State: fixed
+State: partly fixed
 
 Found by: the author of [the gateway's third attempt at 1,000 streams](../station-gateway.md#the-third-attempt)
 
@@ -26,6 +26,17 @@ An idle connection is closed after 65 s, and a reader keeps only unfinished jobs
 ## The tests
 
 `tests/gateway/test_cycles.py`.
+
+## What is left
+
+A tester found these on real processes. Only the first has a test that is expected to fail.
+
+| What holds the text | For how long |
+| --- | --- |
+| A request with no route is left in a cycle by aiohttp | Until the full collection, so up to five minutes |
+| So is one that aiohttp cannot parse | Likewise |
+| An idle TLS connection, probably because its caller never answers the close | Up to 100 s |
+| An upload that stops in the middle of its body, with no close, has no time limit | It was still there after 300 s. Its rider also counts as under way. |
 
 ## What it cost
 
