@@ -84,12 +84,12 @@ I thought that only an engine which feeds its own tokens into its next batch cou
 ## What gained nothing
 
 - **Huge pages** looked like a gain of 24% until the two runs swapped cores. On shared cores it was 3%. This machine's cores differ by a quarter from minute to minute.
-- **Queueing a recovery's next batch early** on a late process (7db3409d). The heirs' verifiers were 93% busy with it or without.
+- **Queueing a recovery's next batch early** on a late process. The heirs' verifiers were 93% busy with it or without.
 - **Letting a helper decline a newcomer who would take claimed room** made two cells admit a long reply each. It was not committed.
 
 ## A trade that was not taken
 
-**Spacing the writes of a cell whose phones draft** (5b84bb39). With at least 80 ms between them, simulated `uneven-line` made 183 writes a second where it had made 296, and gave 10,088 tokens/s where it had given 10,248.
+**Spacing the writes of a cell whose phones draft**. With at least 80 ms between them, simulated `uneven-line` made 183 writes a second where it had made 296, and gave 10,088 tokens/s where it had given 10,248.
 Writes are about a third of its CPU, so that should save an eighth of it, for 1.6% of the goodput. The goodput was not to fall, so it was left out.
 
 ## What is left

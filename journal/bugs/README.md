@@ -1,18 +1,24 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Those that are not wholly fixed come first, and are among
-[the known issues](../../docs/known-issues.md). Each of those has a test that is expected to fail, or is merged into a bug that has.
+[the known issues](../../docs/known-issues.md). Most of those have a test that is expected to fail. After them come those that were merged into another bug, are no longer seen, or have left only a stated limit.
 The reviews and the testers named here were models that had not written the code.
 A file may name code and tests that a later design has replaced. `git log -- "*NAME"` finds such a path.
 
 [What the fixes to waits cost](costs-of-fixing-waits.md), and [the checks of the promises](../promise-checks.md), have pages of their own.
 
+These known issues have no file here, and are recorded where they were found:
+
+- [A collapse on hosts that withhold CPU](../figures-0.7.0.md#on-busy-hosts)
+- In the full storm day, [stations that run out of CPU](../storm-on-many-machines.md#the-sixth-run-tipped-over), and [too little prefill while a room is lost](../storm-on-many-machines.md#the-seventh-run-met-the-goal-as-recorded)
+- [A late failover while a server reads hundreds of erasures](../stopwatches.md#what-it-gains)
+- [A wait of about 7 s when all three of a cell's servers ail at once](../test-changes.md)
+- [Refusals under a compulsory system prompt, while a cell serves a model with another chat template](../../docs/rules.md#the-system-prompt)
+
 | Bug | State | Found by |
 | --- | --- | --- |
 | [Riders with no drafter sit out batches that have room](riders-with-no-drafter-sit-out.md) | open | the benchmark beside `vllm serve` |
 | [A gateway kept the text of requests that had ended](gateway-kept-its-last-request.md) | partly fixed | the author of a change to its garbage collection |
-| [A new primary refused every newcomer for 10 s](seats-kept-for-riders-who-left.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
-| [A hub's servers cannot start on conda-forge's Python](hub-needs-memfd.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
 | [Machines that were frozen with their clocks keep and serve erased text](frozen-machine-spares-erased-text.md) | fixed, or impossible | a tester of erasures |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | fixed, but for a late resume that no longer shows | `chaos`, in seed 65000179 of the fleet `hub` |
 | [A helper's own riders leave its guests no room](guests-get-only-what-is-left.md) | partly fixed | a tester of admission |
@@ -21,7 +27,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | fixed, or impossible | the simulator's random faults, and the model of saved state |
 | [A copy that a move left behind was served as the whole reply](copy-left-by-a-move.md) | fixed, or impossible | testers of moves |
 | [An erasure deleted replies that were asked for after it](erasure-takes-later-replies.md) | fixed, or impossible | the check of the promises, and a tester of the known limits |
-| [A reply that an erasure had spared was lost at a restart](spared-reply-lost-at-a-restart.md) | fixed | a tester of saved state |
 | [A full disk keeps expired text](full-disk-keeps-expired-text.md) | partly fixed | the author of [the start on a full disk](full-disk-cannot-start.md) |
 | [A reply that had waited out a doubt found the cache full](no-cache-after-a-doubt.md) | partly fixed | `chaos`, in seed 60003692 |
 | [A cell in doubt gives riders a notice that was replaced](replaced-notice-in-doubt.md) | partly fixed | a tester of the core |
@@ -34,8 +39,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A cell that is full of long replies admits nobody until one ends](long-replies-keep-a-cell-dark.md) | partly fixed | [random fleets](../quiet-pools.md#dark-cells) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
-| [A cell whose riders stay for only a second or two is slow to move](short-stays-hold-up-a-move.md) | fixed | a tester of the servers' timing |
-| [A restarted app waits out each paused server](restarted-app-waits-out-paused-servers.md) | fixed | a tester of the servers' timing |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | partly fixed | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | partly fixed | the review of 0.3.0 |
 | [A draining cell refuses new riders for as long as its drain waits](draining-cell-refuses-riders.md) | partly fixed | [restarting an overloaded fleet](../restarting-in-groups.md#runs) |
@@ -63,6 +66,15 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [A cut-off site whose two disks were restored serves erased text](restored-site-serves-erased-text.md) | impossible | the simulator's random faults, seed 60003947 |
 | [Some restores can leave a cell with two primaries](two-primaries-unseen.md) | impossible | a reader of the manual |
 | [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | no longer seen | the full CI |
+| [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | merged | measuring what the fixes cost |
+| [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
+| [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |
+| [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
+| [A new primary refused every newcomer for 10 s](seats-kept-for-riders-who-left.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
+| [A hub's servers cannot start on conda-forge's Python](hub-needs-memfd.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
+| [A reply that an erasure had spared was lost at a restart](spared-reply-lost-at-a-restart.md) | fixed | a tester of saved state |
+| [A cell whose riders stay for only a second or two is slow to move](short-stays-hold-up-a-move.md) | fixed | a tester of the servers' timing |
+| [A restarted app waits out each paused server](restarted-app-waits-out-paused-servers.md) | fixed | a tester of the servers' timing |
 | [A reply stalled on a very quick helper](reply-stalls-in-a-change-of-model.md) | fixed | the full CI |
 | [`switch-model` stopped for a server that it was told to pass over](switch-model-ignored-without.md) | fixed | a tester of the operator's tools |
 | [A plug-in's text lost its checksum, or kept an old one](template-sum-in-a-plug-ins-text.md) | fixed | a tester of the clients |
@@ -117,10 +129,6 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 | [Riders wait over 2 s when two of a pool's four verifiers are lost at once](two-helpers-lost-at-once.md) | fixed | [random fleets](../even-prices.md#random-fleets) |
 | [A server with a full disk could not start, and blocked every recovery](full-disk-cannot-start.md) | fixed | the third tester of the operator's tools |
 | [Decisions left terms out of a wait's budget](one-budget-for-every-wait.md) | fixed | the review of 0.3.0 |
-| [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | merged | measuring what the fixes cost |
-| [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
-| [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |
-| [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
 | [A replaced notice expired too soon after its last use](replaced-notice-expired-early.md) | fixed | a tester of the core |
 | [A crashed primary brought back a move that had been called off](called-off-move-came-back.md) | fixed | a tester of the core |
 | [Long prompts that two cells kept refusing shut the cells of their heir](hopes-shut-an-heirs-workers.md) | fixed | a tester of the fixes to claims |
