@@ -811,3 +811,38 @@ A tester who wrote neither read both, and planted faults in the source. Both cha
 ## A drain that outlasts its fault
 
 `chaos` now waits for a drained pilot's replies after any fault, and not only after the drain, before it counts a cell's 30 s to go home. [The seed and the planted fault](bugs/seeds-that-still-fail.md#the-last-sweep-of-070) are with the other seeds. Seed 320000105 is no longer an expected failure.
+
+## A reading from d17fae9c to 3797ed87, and a trial of the rules for admission
+
+A tester who wrote none of these read the changed tests and checkers, except `test_births.py`, `test_later_replies.py` and `test_frozen_clocks.py`. A fault was planted only for the first row.
+
+| Commit | Test or checker | Verdict |
+| --- | --- | --- |
+| 8a876aa2 | Text in a gateway's cycles | **Looser.** `garbage_with_text` no longer finds tokens that a cycle keeps in an `array` or a tuple. At 3b50f0ad it found both. It still finds a string and a list. The table for putting off a collection went with its rule. |
+| f5c0be8a | The judge of later replies | **Looser,** as [its entry](#dates-as-a-veto-on-sparing-a-reply) says. One wrong date, of any size, excuses the whole fleet. |
+| 1a2754a7 | The wait for a pilot's drain | **Slightly looser,** since the 30 s can start later. It waits only while a draining server's replies run out, that wait has a limit, and a new test catches a cell that stays away with no drain. |
+| 81d6c9de | The simulator's `erase` and store | As strict. They now date an erasure and take its age, as the real ones do. The simulated store takes every age of a write, and the real client only the first `AGES_AT_ONCE`. |
+| d2068e99 | Which helpers' losses count | Stricter. The old row stays for `losses = 1`, and two are new. No row has another cell's guests, so none notices that `_with_its_copies` drops `beside`. |
+| d58b2e72, b3d08f84 | Crowded costs; seed 320000105 | Stricter. Each lost only its mark as an expected failure. |
+| dbb820fa, a5536f22 | Bound threads | Changed and restored, so the file is as it was. |
+| 51fd5f12 | Live figures | As strict. A helper function takes one more argument. |
+| 7a987197, 7910e0b1 | Riders with no drafter; a swamped handover | New expected failures. No passing test became one. |
+
+The other changes only add tests.
+
+The same tester ran the same simulated fleets at d17fae9c and at 8f727308 or 3797ed87, and killed a second server at many moments after a first. Each count is of runs that broke a promise of time. None lost or changed text.
+
+| Fleet and losses | At d17fae9c | Afterwards |
+| --- | --- | --- |
+| One strong verifier among weak ones. A weak one is lost, and the strong one 1 to 26 s later. | 1 of 148 | **42 of 148** |
+| The same with `losses = 2` | 0 of 12 | **2 of 12** |
+| Two strong verifiers, lost in turn | 27 of 48 | 20 of 48 |
+| A guest's helper | 0 of 20 | 0 of 20 |
+| Two servers at once, with `losses = 2` | 0 of 22 | 0 of 22 |
+| A store that is restored after two failovers | 0 of 12 | 0 of 12 |
+| Every batch is slow at the start, and later 200 riders come within 0.1 s or 3 s | 0 of 10 | **3 of 10** |
+
+**The first two rows come from 831f8ade.** A strong verifier's forecast is often over its limit with no loss, at 4.8 s against 2.9 s, and only due turns keep it there. The loss of any verifier then let its replies run, and the forecast reached 24.7 s in 3 s. Riders waited for up to 8.7 s in four runs that were followed to the end. With `_ends_sooner` always false, 36 runs had the waits of d17fae9c.
+Two narrower rules were tried. One wanted a forecast of three times the limit, and left 2 of 48 runs late. The other wanted the lost verifier to be twice as quick as the heirs together, or unheard of. It left none of 120 late, but 4 of 12 when a weak home's cell had failed over to the strong server.
+
+**The last row came with d58b2e72 and 046baee7.** The trial's fixed cost was slowed 6 or 8 times, and a sequence's at most twice. Lone batches then made full ones seem quick, so a rush of 0.1 s had about 190 riders admitted where d17fae9c admitted 31 to 60, and waits passed 2 s. A slowdown that is alike for both costs did no harm.
