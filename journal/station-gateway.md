@@ -40,7 +40,7 @@ The phone never quotes such a session, since the cell's blocks may be those of t
 
 ## The first measurements
 
-The goal was 1,000 streams at reading speed, and under 50 ms added to a first token at p99. The streams held, and the 50 ms was missed in long runs until [the third attempt](#the-third-attempt). A cell has 1,000 seats, so the runs have 980 streams, and the probes and the staff have the rest.
+The goal was 1,000 streams at reading speed, and under 50 ms added to a first token at p99. The streams held, and the 50 ms is still missed in long runs, after [a second attempt](#the-second-attempt) and [a third](#the-third-attempt). A cell has 1,000 seats, so the runs have 980 streams, and the probes and the staff have the rest.
 
 `benchmarks/station_gateway.py` ran on four cores of a virtual machine whose other 28 were busy. The three servers and the callers shared those four. There was no TLS, and the model was the stand-in. A p99 is of 200 or 240 probes each way, so it is their second or third worst.
 
@@ -137,7 +137,7 @@ Only a link that carries many riders, or a second process, would halve its CPU. 
 
 ## The third attempt
 
-**With 1,000 streams for six minutes and no TLS, the gateway added 34, 37 and 27 ms at p99, where the code before added 94, 51 and 204. One more run, beside which tests ran, added 141. With TLS it added 311, so the goal is not met there.**
+**The 50 ms is still missed. With 1,000 streams for six minutes and no TLS, the gateway adds 95 and 337 ms at p99, where the code before added 94, 51 and 204. A design that put off the full collection added 34, 37 and 27, but [was undone](#why-it-was-undone), since it could keep erased text for an hour.**
 
 ### A harder benchmark
 
@@ -166,19 +166,20 @@ Reading for more found two holders that [no collection would have freed](bugs/ga
 | Collect hourly, and trust the test | A template with a macro would keep every prompt for up to an hour |
 | Look for garbage in a forked child, and collect only if it finds some | Such a template always leaves some. Not built. |
 | Freeze all objects before a body is read, and collect after it | Nearly free, but the full collection would have to thaw the imports too. Not built. |
-| **Young collections between readings, and a full one on suspicion** | Kept |
+| **Young collections between readings, and a full one on suspicion** | Built in 3b50f0ad. Only the young collections were kept. |
 
 - A template's cycle is made and dropped within one reading. So a young collection that never runs during a reading always finds it young.
 - Young collections had cost 50 ms when they came every few seconds. Ten a second cost 3 to 4 ms each, or 3 to 4% of the core. That gives back about half of what making room saved.
 - A first version waited 5 s between them until the gateway was crowded. As the riders joined, one took 107 ms.
-- Any other cycle with text is likely to be an error's, whose traceback holds the HTTP request. So ended requests are held weakly, and if one is alive after 75 s, the full collection comes every five minutes as before. So it does with under 100 riders, where it is cheap.
+- Any other cycle with text is likely to be an error's, whose traceback holds the HTTP request. So ended requests were held weakly, and if one was alive after 75 s, the full collection came every five minutes as before. So it did with under 100 riders, where it is cheap. Otherwise it was hourly.
 - An error in a round of enquiries holds phones and no request. So a closed phone now drops its text.
 
 After 325 s with TLS and thousands of riders let go, a forced full collection walked 560,000 objects in 773 ms and found no garbage.
 
 ### The runs
 
-Each had 3,600 probes each way and 1,000 streams at the median, never fewer than 988, at 5.1 or 5.2 tokens a second. No text was wrong. The gateway had one core and the rest had four, of a virtual machine with 32 that other work kept busy.
+Each had 3,600 probes each way and 1,000 streams at the median, never fewer than 981, at 5.1 or 5.2 tokens a second. No text was wrong. The gateway had one core and the rest had four, of a virtual machine with 32 that other work kept busy.
+"New" is the design that put off the full collection, so none fell in its runs. "Final" has one in each.
 
 | In the order run | Machine's load | Probes late at p99; at worst | The gateway's core | Longest pause of a stream | p99 through it; direct | Added at p50 | p90 | p99 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -192,13 +193,26 @@ Each had 3,600 probes each way and 1,000 streams at the median, never fewer than
 | Old | 22 | 3; 13 | 82% | 2.01 | 319; 115 | 21 | 46 | 204 |
 | New | 29 | 6; 13 | 82% | 0.79 | 175; 148 | 23 | 34 | **27** |
 | New, with TLS and 500 streams in batches of 38 ms | 20 | 4; 13 | 64% | 0.78 | 238; 197 | 12 | 15 | 41 |
+| Final, beside tests in its first two minutes | 25 | 5; 16 | 85% | 2.25 | 230; 135 | 25 | 34 | **95** |
+| Final | 15 | 3; 11 | 85% | 2.37 | 439; 102 | 23 | 43 | **337** |
 
 The 141 was not traced. The tests shared the cores of the cell and the callers, and the gateway waited for its own 3% of the time, but so it did in the run that gave 27.
-One other run with TLS is left out, since a profiler stopped the gateway during it. The median and the CPU did not improve by more than the machine varies. The gain is in the tail.
+One other run with TLS is left out, since a profiler stopped the gateway during it. The median and the CPU did not improve by more than the machine varies.
+
+### Why it was undone
+
+A tester broke the rule of suspicion within the hour, on real processes:
+
+- A request that aiohttp cannot parse is left in a cycle with its raw bytes. It reaches no handler, so nothing watched it. Its erased prompt was still there after 400 s, where the old code had freed it at 300.
+- One call to an unknown route, or one idle SDK on TLS, raised the suspicion. So a real station would have collected every five minutes anyway. The benchmark's callers do neither.
+- Each failed handshake leaves a cycle of about 4 kB, and those would have piled up for an hour.
+
+My wrong guess was that every cycle with text holds a request that a handler has seen. That is the second time that a longer gap has been undone. Watching for known kinds of garbage cannot show that there is no other.
+The other wrong guess was that a pause of one second in 300 spares p99. At 85% of a core the backlog probably takes several more to clear.
 
 ### What is left
 
-- The hourly collection stops a full gateway as the old one did. No run was long enough to meet it.
+- The full collection is what misses the goal. A forked child could look for garbage exactly, now that young collections take the templates' share, and the gateway would stop only if it found text. That is the next thing to try.
 - At four fifths of a core there is still little slack, and TLS uses it up. The profile is flat, and its dearest lines are those that first touch a rider's objects, so it is probably waiting for memory.
 - These were estimated from a profile at 2 to 3% of the core each, and not built: closing an idle phone's spare links, slowing its ticks, and `aiofastnet` for the callers' TLS. Only a link that carries many riders would change the order of the cost.
 
