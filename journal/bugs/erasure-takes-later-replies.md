@@ -136,7 +136,7 @@ A reply that quotes an earlier one, or repeats text from a gateway's memory, cou
 
 An erasure that 0.6.0's command made has no date. If it was slow to reach the store, it takes later replies in a cell that read the store meanwhile. So can a slow one that no server heard of for over 10 s after its id was drawn, since that looks like a date that is ahead.
 
-About one in 256 of the ids that 0.6.0 drew happen to begin like a dated one. Their dates are random, so such an erasure may spare nothing if a cell hears of it late. That was found by reading.
+About one in 128 of the ids that 0.6.0 drew happen to begin like a dated one. Their dates are random, so such an erasure may spare nothing if a cell hears of it late. That was found by reading.
 
 A tester of saved state put the last copy of three later replies on a standby's full disk. The standby spared them, could not save that, and was restarted. None resumed, in both runs on tmpfs, and 0.6.0 loses them too.
 It had probably known the primary's stopwatch only in memory, so this is the table's first row, although its machine stayed on. Servers on one host share a stopwatch, which hides it. No fix was tried, and it has no test of its own.
