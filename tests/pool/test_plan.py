@@ -152,23 +152,6 @@ def test_as_a_failover_nears_its_limit_copies_go_first_and_replies_may_not_outru
     assert (plan.hurried.any(), plan.outgrown) == (hurried, outgrown)
 
 
-@pytest.mark.parametrize(
-    ("after_loss", "count", "to_come", "outgrown"),
-    [
-        (True, 100, [50] * 100, False),
-        (False, 100, [50] * 100, True),
-        (True, 100, [500] * 100, True),
-        (True, 100, [4000] + [10] * 99, True),
-        (True, 50, [50] * 50, True),
-    ],
-)
-def test_replies_that_a_loss_has_piled_up_run_freely_if_they_would_end_before_their_copies_caught_up(
-    after_loss, count, to_come, outgrown
-):
-    pool = snapshot(3, [200] * count, tokens_s=200, reserve=False, losses=1, to_come=to_come, after_loss=after_loss)
-    assert make_plan(pool).outgrown == outgrown
-
-
 @pytest.mark.parametrize(("count", "hurried", "outgrown"), [(10, False, False), (20, True, False), (25, True, True)])
 def test_with_a_reserve_copies_go_first_sooner(count, hurried, outgrown):
     plan = make_plan(snapshot(3, [200] * count, tokens_s=200))

@@ -92,7 +92,11 @@ def make_plan(before: Snapshot) -> PoolPlan:
 
     # With no lender, a drain waits for the copies. If they do not catch up in time, it waits for replies to end.
     draining = left_s[HOME] > 0 and not pool.staying.any() and move.prefill_s > MARGIN**2 * MOVE_S
-    outrun = _outruns_copies(failover) and not _ends_sooner(failover)
+    outrun = (
+        failover.pressing
+        and pool.cell.has_verifier
+        and pool.cell.tokens_s * pool.admitted.sum() > MARGIN * failover.rates.sum()
+    )
     outgrown, limits = bool(draining or (pool.survivable and outrun)), _limits(pool, failover)
     growth = MOVE_S * pool.turns_s * pool.hosted / pool.sessions.clip(1)
     fast = {row for row, risk in lost.items() if (risk.most_s - risk.prefill_s) * risk.rates.sum() < growth[row]}
@@ -116,29 +120,6 @@ def make_plan(before: Snapshot) -> PoolPlan:
         dear = pool.cell.strained or pool.lenders.any()  # a review of two standbys costs little
         plan.spare_tokens = spare_s * float(failover.rates.sum() * dear)
     return plan
-
-
-def _outruns_copies(failover: Risk) -> bool:
-    """Whether the forecast is near its limit, and the cell's replies grow about as fast as they can be copied."""
-    pool = failover.pool
-    growth = pool.cell.tokens_s * pool.admitted.sum()
-    return bool(failover.pressing and pool.cell.has_verifier and growth > MARGIN * failover.rates.sum())
-
-
-def _ends_sooner(failover: Risk) -> bool:
-    """Whether the replies would all end, at full speed, before their copies could catch up if they were held back.
-
-    A loss can leave a verifier with far more text than its heirs have time for. Holding its replies back would then
-    only keep that text alive. Without a loss they are always held back, so that the forecast is never far off.
-    """
-    pool = failover.pool
-    if not pool.after_loss:
-        return False
-    catching_up_s = (failover.prefill_s + failover.beside_s - failover.most_s) / (1 - MARGIN)
-    to_come, hosts = pool.to_come[pool.admitted], pool.host[pool.admitted]
-    together_s = (to_come * pool.token_s[hosts]).mean()
-    longest_s = to_come.max() * pool.speeds[HOME].batch_s
-    return bool(max(together_s, longest_s) < catching_up_s)
 
 
 def _with_room(pool: Snapshot, room: PoolRoom, moves: list[Move]) -> Iterator[Move]:

@@ -81,7 +81,6 @@ class Snapshot:
     me: str = ""  # the primary's name
     new_prefixes: Floats | float = 0.0  # of `prefixes`, the tokens that no admitted session begins with
     lately_lost: Sequence[tuple[str, Speed]] = ()  # the verifiers whose room for a loss is being spent
-    after_loss: bool = False  # there is such a verifier, if only one that this primary never heard from
 
     def __post_init__(self) -> None:
         stocks = self.stocks

@@ -89,7 +89,6 @@ class Survey:
             me=placement.me,
             new_prefixes=self._lacked(self._common - in_use),
             lately_lost=followed.lately_lost(now),
-            after_loss=followed.lately_short(now),
         )
 
     def _lacked(self, parts: set[Entry]) -> Floats:
