@@ -145,7 +145,7 @@ One more round was stopped, since other programs took its cores. The two cells h
 **So "no loss at 64" is not shown: the rounds gave 0.85, 1.11, 0.19 and 1.00.** From the first ask, the last three gave 1.19, 0.20 and 1.12. The cell with no drafts gave 0.84 to 1.00, which is less than before.
 In the fourth round only 76% of the guesses were right, and 15 riders still waited for a seat at the end, so its fitted costs may still have been off. The same work's cost changed by a third from one turn to the next, so these rounds cannot settle a tenth.
 
-The 31 has a cause of its own. Those engines had started on crowded cores, and the primary had fitted 38 ms for each sequence, where the truth was about 3. So it seated one or two riders for most of the turn, and such batches cannot correct that cost. That was [mended later](bugs/crowded-start-keeps-its-costs.md).
+The 31 has a cause of its own. Those engines had started on crowded cores, and the primary had fitted 38 ms for each sequence, where the truth was about 3. So it seated one or two riders for most of the turn, and such batches cannot correct that cost. That is [still open](bugs/crowded-start-keeps-its-costs.md).
 
 ## Three threads on cores of their own
 

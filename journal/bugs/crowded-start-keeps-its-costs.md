@@ -1,6 +1,6 @@
-# A verifier that started on crowded cores kept refusing riders
+# A verifier that started on crowded cores keeps refusing riders
 
-State: fixed
+State: open
 
 Found by: a tester of the vLLM engine
 
@@ -14,9 +14,9 @@ A run of quick batches makes the fit forget its past, but not its cost for each 
 
 The benchmark invited it, since it started both cells' engines at once on the same cores. It now starts them in turn.
 
-## The fix
+## A fix that was undone
 
-The trial batches give the costs' proportions, and any later batch gives the speed (`control/estimates/cost.py`). The fit starts again from the trial's costs, scaled to that speed, when all of these hold for five batches in a row:
+This is the design of d58b2e72 and 046baee7. The trial batches give the costs' proportions, and any later batch gives the speed (`control/estimates/cost.py`). The fit starts again from the trial's costs, scaled to that speed, when all of these hold for five batches in a row:
 
 - The fit says that a full batch takes over 0.65 s, mostly for its sequences. Admission then keeps batches small.
 - The batch is under half full.
@@ -30,7 +30,7 @@ The costs are never scaled so far that the trial's full batch would take under 0
 | Forget the largest batch too, so that admission has to climb again | No. A standby runs no checks, so it would offer a few dozen seats for good. |
 | Repeat the trial while riders are refused | Not built. It measures instead of guessing, but holds up the running replies on the very verifiers that are slow. |
 | Scale the trial's costs to the lone batches' speed, with no limit | Built first. See the replay below. |
-| **The same, only as far as lets larger batches in** | Kept |
+| **The same, only as far as lets larger batches in** | Built, and [undone](#why-it-was-undone) |
 
 ## A replay of real batches
 
@@ -40,15 +40,16 @@ vLLM ran its trial on three spinning threads, beside five busy programs on each 
 | --- | --- | --- |
 | Before | 1.0 s | 34 ms |
 | Scaled with no limit | 0.033 s | 0.2 ms |
-| Now | 0.085 s | 2.0 ms |
+| With that limit | 0.085 s | 2.0 ms |
 
 The live run did not show the bug: that home was so slow that its standby took the cell, and it was measured again before the cell came back.
 
-## The tests
+## Why it was undone
 
-`tests/control/test_cost.py` has a crowded trial that eases at once or slowly, a later spell, a verifier that is truly slow, and the real trial above. `tests/control/test_market.py` has the first report.
+It infers the speed of full batches until one is run. A tester of admission slowed the trial's fixed cost 6 or 8 times, and a sequence's at most twice. Lone batches then made full ones seem quick.
+A rush of 200 riders in 0.1 s had about 190 admitted, where 31 to 60 had been, and waits passed 2 s in 3 simulated runs of 10. The bug only refuses riders, so it is the lesser fault.
+I would next let such a correction raise admission by one size of batch at a time, each after the last has been measured.
 
-## What it cost
+## The test
 
-The speed of full batches is inferred, until one is run. If only the trial's lone batch was slow, a verifier that is truly slow seems quicker than it is, and may admit too many until its next large batch.
-If only the trial's full batches were slow, lone batches show nothing wrong, and the old costs stay until larger batches run or the server is restarted.
+It is in `tests/control/test_market.py`, and is expected to fail.

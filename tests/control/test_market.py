@@ -47,6 +47,7 @@ def test_the_servers_guesses_are_priced_by_what_turns_yield_whatever_a_slot_cost
     assert max(check_prices) < 0.86
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="crowded-start-keeps-its-costs.md")
 def test_a_verifier_that_was_measured_on_crowded_cores_comes_to_count_on_its_true_batches():
     cost = VerifierCost(64)
     for sequences in 1, 64, 64:

@@ -1,6 +1,5 @@
 """What a batch costs on one verifier, learnt from the batches that it has run."""
 
-from collections import deque
 from math import inf, sqrt
 
 import numpy as np
@@ -17,12 +16,10 @@ DOUBT = 4  # standard errors
 LEAST_PART = 0.9  # of the shortest batch's time, that the fit must predict for it
 FIRST_CHUNK = 256  # tokens
 QUICK_BATCHES = 5  # in a row that take under half their predicted time, after which the past is forgotten
-TRIAL_BATCHES = 5  # the first, which are of every shape (`engine.probe`)
 
 RESERVE_S = 0.7  # of the promised wait, kept for a fault, such as a standby that falls silent
 LONGEST_WAIT_S = PROMISED_WAIT_S - RESERVE_S  # that anything is planned for
 TURNS_PART = 0.9  # of a verifier's time, the most that bare turns may need
-LONG_BATCH_S = LONGEST_WAIT_S / 2  # admission keeps batches small if full ones would take longer
 
 
 class VerifierCost:
@@ -32,10 +29,6 @@ class VerifierCost:
     nothing. So that cost is never put below its own doubt, and `most_prefill` bounds a batch whatever it is.
     The noise of long prefills can likewise swallow the fixed cost, so the shortest batch sets a floor for that.
     The noise of small batches can pass for a cost of each sequence, so the longest batch sets a ceiling for that.
-
-    Small batches say nothing about full ones, so a fit that keeps batches small would never be corrected. But crowded
-    cores slow batches much alike, so the trial batches give the costs' proportions, and any batch gives the speed.
-    If by those a full batch would take under half of what the fit says, the fit starts again from them.
     """
 
     def __init__(self, max_batch: int) -> None:
@@ -62,12 +55,8 @@ class VerifierCost:
         self.guests = 0.0  # of those, in a usual batch
         self._delay_s = 0.0  # for which the verifier usually waits for this process, before a full batch
         self._fresh: list[tuple[int, int, int, int, float]] = []
-        self._latest: deque[tuple[int, int, int, int, float]] = deque(maxlen=QUICK_BATCHES)
-        self._quick = 0  # the latest batches in a row that took under half their predicted time
+        self._quick = 0  # the latest of those, in a row
         self._moments = np.zeros((5, 5))
-        self._largest_fitted = 0  # batch, since the fit started from the trial's proportions
-        self._trial = np.zeros(4)  # the costs, as they were fitted to the trial batches
-        self._paces: list[float] = []  # of the latest batches in a row that belie the fit, beside the trial's
 
     def observe(self, sequences: int, drafted: int, seconds: float, prefilled: int = 0) -> None:
         self._fresh.append((1, sequences, drafted, prefilled, seconds))
@@ -81,16 +70,12 @@ class VerifierCost:
         if self._batches > REFIT_EVERY:
             self._error += DELAY_SMOOTHING * (min(abs(ratio - 1), 1 - TURNS_PART) - self._error)
         self._proven_tokens_s = max(self._proven_tokens_s, prefilled / max(seconds, LEAST_PREFILL_S))
-        unlike_any = sequences > self._largest_fitted or prefilled > 2 * self._largest_prefill
-        self._largest_fitted = max(self._largest_fitted, sequences)
+        unlike_any = sequences > self.largest or prefilled > 2 * self._largest_prefill
         self.largest, self._largest_prefill = max(self.largest, sequences), max(self._largest_prefill, prefilled)
         self._quick = self._quick + 1 if ratio < 1 / 2 else 0
-        self._latest.append(self._fresh[-1])
-        self._compare_with_trial(sequences, drafted, prefilled, seconds)
-        if len(self._paces) == QUICK_BATCHES:
-            self._start_from_trial()
-        elif self._quick == QUICK_BATCHES:  # a quiet cell would otherwise take minutes to forget a slow spell
-            self._forget()
+        if self._quick == QUICK_BATCHES:  # a quiet cell would otherwise take minutes to forget a slow spell
+            self._moments[:], self._fresh = 0, self._fresh[-QUICK_BATCHES:]
+            self._refit()
         elif unlike_any or (not self._quick and (len(self._fresh) >= REFIT_EVERY or self._batches < 4 * REFIT_EVERY)):
             self._refit()
 
@@ -116,41 +101,6 @@ class VerifierCost:
         """From one batch's end to the next's, erring long. Unless told otherwise, it is full and has no drafts."""
         return self.predict(sequences or self.max_batch, int(drafted)) * (1 + 2 * self._error) + self._delay_s
 
-    @property
-    def _keeps_batches_small(self) -> bool:
-        """Whether full batches seem long, and mostly for their sequences, which no small batch puts to the test."""
-        full_s = self.predict(self.max_batch, 0)
-        return full_s > LONG_BATCH_S and self.fixed_s < full_s / 2
-
-    def _in_trial_s(self, sequences: int, drafted: int = 0, prefilled: int = 0) -> float:
-        return float(self._trial @ (1, sequences, drafted, prefilled))
-
-    def _compare_with_trial(self, sequences: int, drafted: int, prefilled: int, seconds: float) -> None:
-        """Note a small batch's pace if, at that pace, a full one would take under half of what the fit says."""
-        if self._keeps_batches_small and sequences < self.max_batch / 2 and self._trial.any():
-            pace = seconds / self._in_trial_s(sequences, drafted, prefilled)
-            if pace * self._in_trial_s(self.max_batch) < self.predict(self.max_batch, 0) / 2:
-                self._paces.append(pace)
-                return
-        self._paces.clear()
-
-    def _start_from_trial(self) -> None:
-        """Take the trial's costs at the slowest of those paces. Any larger batch then corrects them at once.
-
-        Crowding may have slowed the fixed cost the most, so they are lowered only until larger batches are admitted.
-        """
-        least_pace = min(LONG_BATCH_S / 2 / self._in_trial_s(self.max_batch), 1.0)
-        costs = self._trial * max(*self._paces, least_pace)
-        self.fixed_s, self.per_sequence_s, self.per_token_s, self._fitted_prefill_s = costs.tolist()
-        self._largest_fitted = max(sequences for _, sequences, *_ in self._latest)
-        self._paces.clear()
-        self._forget()
-
-    def _forget(self) -> None:
-        """Fit the latest batches alone. The slopes that they say nothing about stay as they are."""
-        self._moments[:], self._fresh = 0, list(self._latest)
-        self._refit()
-
     def _refit(self) -> None:
         rows = np.array(self._fresh)
         self._fresh, self._quick = [], 0
@@ -170,8 +120,6 @@ class VerifierCost:
         shortest_s, shape = self._shortest
         costs[0] = max(costs[0], LEAST_PART * shortest_s - costs[1:] @ shape)
         self.fixed_s, self.per_sequence_s, self.per_token_s, self._fitted_prefill_s = costs.tolist()
-        if self._batches <= TRIAL_BATCHES:
-            self._trial = costs
         self.prefill_token_s = self._fitted_prefill_s
         if self._proven_tokens_s:
             misfit = np.append(costs, -1.0)
