@@ -31,7 +31,7 @@ Three more runs of `district-lost`, side by side, had 98.2%, 98.5% and 98.6% who
 An ask costs a verifier 23 ms of prefill, 11 ms of checks, and 14 to 18 ms of batches' fixed cost, since the room for a loss leaves a batch 77 to 100 sessions. Copies add a tenth to the prefill. A rider leaves after 60 s, and the backlog lasts longer than that.
 
 **Why `hub-lost` misses.** It makes about 57,000 tokens/s until the crash, and 22,000 for the 20 s after it. The surviving hub's workers are then at 70% to 90% of a core, and for over half of the time its inherited cells give only due turns, so that copies can catch up. The three weak verifiers spend three quarters of their time on those copies.
-[They now run freely then.](room-for-one-loss.md#holding-replies-back-after-a-loss) No cell was dark in these three runs: 45,260 and 39,489 came from earlier commits of that day, the second on a busy host.
+[Letting them run freely broke the 5 s after a second loss.](room-for-one-loss.md#holding-replies-back-after-a-loss) No cell was dark in these three runs: 45,260 and 39,489 came from earlier commits of that day, the second on a busy host.
 
 ## Before running ahead
 

@@ -62,9 +62,12 @@ The same 16 moments then kept the promises, though in a run that had gone otherw
 ## Holding replies back after a loss
 
 Near its limit, a cell gives only due turns, so that its replies grow no faster than they are copied. After `hub-lost`'s crash the surviving hub has dozens of times the text that its three weak heirs have time for, so that held the whole fleet to their 22,000 tokens a second.
-It also kept the text alive. Replies that run freely end, and take their text with them. So after a loss a cell lets them run if they would all end before their copies could catch up (`_ends_sooner` in `pool/plan.py`).
+It also kept the text alive. Replies that run freely end, and take their text with them. So in 831f8ade, a cell let them run after a loss if they would all end before their copies could catch up.
 
-In two real runs, the outage's second ten seconds gave 31,700 and 30,500 tokens a second, and the whole runs 48,712 and 50,554. That hub's verifier is now the limit. The time until a second loss fits again was not measured.
+In two real runs, the outage's second ten seconds gave 31,700 and 30,500 tokens a second. Three whole runs gave 48,712, 50,554 and 51,789, the last two over the goal.
+
+**It broke the 5 s, and was undone.** I had supposed that a forecast is far over its limit only after a loss has piled text up. But a strong verifier among weak ones is often over it in calm, and only due turns keep it near. The loss of any weak one then let its replies run.
+[A tester of admission](test-changes.md#a-reading-from-d17fae9c-to-3797ed87-and-a-trial-of-the-rules-for-admission) lost the strong one next, and 42 of 148 simulated runs were late, where one had been. Two narrower rules also left late runs. With two strong verifiers it did help: 20 of 48 were late, where 27 had been.
 
 ## What one loss costs
 

@@ -66,6 +66,7 @@ def test_the_cold_text_that_may_be_grows_with_the_heirs_and_allows_for_losing_on
         (snapshot(4, [1100], host=2, lacks={(3, 0): 50}, losses=1), []),
         (snapshot(4, [1100], host=2, lacks={(3, 0): 50}), [2]),  # both may be lost
         (snapshot(4, [1100], host=2, lacks={(3, 0): 50, (1, 0): 50}), []),
+        (snapshot([*[verifier()] * 2, verifier(uncopied=9000), verifier()], [300], host=2, lacks={(3, 0): 50}), [2]),
         (snapshot(32, [100] * 40, host=np.arange(40) % 20 + 1), []),
         (snapshot(32, [100] * 40, host=np.arange(40) % 20 + 1, on_site=True), [HOME]),  # it could lose them all
         (snapshot(32, [100] * 20, host=np.arange(20) + 1, on_site=True), []),

@@ -337,8 +337,9 @@ def _with_its_copies(risk: Risk, row: int) -> Risk:
     heirs, most_s = risk.heirs & ~pool.together[keeper], _two_helpers_s(pool, [row, keeper])
     if lacking[keeper] <= pool.least(pool.cold, risk.heirs) @ texts or not heirs.any():
         return risk
-    both = Risk(pool, risk.texts, heirs, most_s, MARGIN * most_s, risk.inherited + int(pool.running[keeper]))
-    return max(risk, both, key=lambda each: each.prefill_s / each.most_s)
+    inherited = risk.inherited + int(pool.running[keeper])
+    both = replace(risk, heirs=heirs, most_s=most_s, aim_s=MARGIN * most_s, inherited=inherited)
+    return max(risk, both, key=lambda each: (each.prefill_s + each.beside_s) / each.most_s)
 
 
 def heirs_lost(pool: Snapshot, heirs: Flags) -> list[Risk]:
