@@ -139,3 +139,15 @@ def test_a_prompt_longer_than_the_texts_that_ended_gets_no_pass():
     trickle = shut_cell(2)
     assert not trickle.take(b"long", 401, SHUT_S + 1)
     assert trickle.take(b"short", 400, SHUT_S + 1)
+
+
+@pytest.mark.parametrize("later_s", [2, 4])
+def test_replies_on_a_strong_verifier_do_not_outrun_their_copies_once_a_weak_helper_is_lost(later_s):
+    riders = {"count": 60, "prompt_bytes": [30, 100], "reply_tokens": [200, 400]}
+    sim = five_servers(WEAK, [{"server": 0, "verifier": STRONG | {"max_batch": 64}}], riders)
+    sim.run_to(8)
+    sim.faults.inject("kill", sim.machines["s4"])
+    sim.run_for(later_s)
+    sim.faults.inject("kill", sim.machines["s0"])
+    sim.run_for(8)
+    sim.conclude()
