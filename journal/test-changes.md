@@ -818,7 +818,7 @@ A tester who wrote none of these read the changed tests and checkers, except `te
 
 | Commit | Test or checker | Verdict |
 | --- | --- | --- |
-| 8a876aa2 | Text in a gateway's cycles | **Looser.** `garbage_with_text` no longer finds tokens that a cycle keeps in an `array` or a tuple. At 3b50f0ad it found both. It still finds a string and a list. The table for putting off a collection went with its rule. |
+| 8a876aa2 | Text in a gateway's cycles | **Looser.** `garbage_with_text` no longer finds tokens that a cycle keeps in an `array` or a tuple. At 3b50f0ad it found both. It still finds a string and a list, and was then made to look in those two again. The table for putting off a collection went with its rule. |
 | f5c0be8a | The judge of later replies | **Looser,** as [its entry](#dates-as-a-veto-on-sparing-a-reply) says. One wrong date, of any size, excuses the whole fleet. |
 | 1a2754a7 | The wait for a pilot's drain | **Slightly looser,** since the 30 s can start later. It waits only while a draining server's replies run out, that wait has a limit, and a new test catches a cell that stays away with no drain. |
 | 81d6c9de | The simulator's `erase` and store | As strict. They now date an erasure and take its age, as the real ones do. The simulated store takes every age of a write, and the real client only the first `AGES_AT_ONCE`. |

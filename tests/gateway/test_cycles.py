@@ -6,6 +6,7 @@ import json
 import threading
 import time
 import weakref
+from array import array
 from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from functools import partial
 
@@ -48,7 +49,8 @@ def garbage_with_text():
         gc.set_debug(0)
     garbage, gc.garbage[:] = list(gc.garbage), []
     plain = [inner for inner in gc.get_referents(*garbage) if not gc.is_tracked(inner)]
-    plain += [each for each in garbage if type(each) is list and all(type(item) is int for item in each)]
+    plain += [each for each in garbage if type(each) is array]
+    plain += [each for each in garbage if type(each) in (list, tuple) and all(type(item) is int for item in each)]
     return holders(plain, PROMPT, REPLY[:2]) + holders(plain, text_of(REPLY[:2]))
 
 
