@@ -137,7 +137,7 @@ Only a link that carries many riders, or a second process, would halve its CPU. 
 
 ## The third attempt
 
-**The 50 ms is still missed. With 1,000 streams for six minutes and no TLS, the gateway adds 95 and 337 ms at p99, where the code before added 94, 51 and 204. A design that put off the full collection added 34, 37 and 27, but [was undone](#why-it-was-undone), since it could keep erased text for an hour.**
+**The 50 ms is still missed. With 1,000 streams for six minutes and no TLS, the gateway adds 95, 337 and 134 ms at p99, where the code before added 94, 51 and 204. A design that put off the full collection added 34, 37 and 27, but [was undone](#why-it-was-undone), since it could keep erased text for an hour.**
 
 ### A harder benchmark
 
@@ -195,6 +195,7 @@ Each had 3,600 probes each way and 1,000 streams at the median, never fewer than
 | New, with TLS and 500 streams in batches of 38 ms | 20 | 4; 13 | 64% | 0.78 | 238; 197 | 12 | 15 | 41 |
 | Final, beside tests in its first two minutes | 25 | 5; 16 | 85% | 2.25 | 230; 135 | 25 | 34 | **95** |
 | Final | 15 | 3; 11 | 85% | 2.37 | 439; 102 | 23 | 43 | **337** |
+| Final | 19 | 4; 11 | 84% | 2.14 | 256; 122 | 21 | 28 | **134** |
 
 The 141 was not traced. The tests shared the cores of the cell and the callers, and the gateway waited for its own 3% of the time, but so it did in the run that gave 27.
 One other run with TLS is left out, since a profiler stopped the gateway during it. The median and the CPU did not improve by more than the machine varies.
