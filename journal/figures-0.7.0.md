@@ -3,6 +3,32 @@
 These are real processes on a virtual machine with 32 AMD EPYC cores. Up to three runs shared it. Every run was also judged by an audit that shares no code with the checker.
 There were too few runs: most goals ask for three. [The CPU for a token](calm-servers.md#on-real-processes) and [the full storm day](storm-on-many-machines.md) have their own pages.
 
+## The last runs
+
+These are single runs of 41751286, on a quiet host. All kept every promise by the audit too, but for `hub`, which only the checker judged. Phones ran 2 to 4 ms late at p99, and 18 ms in `hub`.
+
+| Scenario | On time; goal | Whole; goal | Tokens/s; goal | Prefills of a prompt | Longest calm wait; any |
+| --- | --- | --- | --- | --- | --- |
+| `line` | 96.6%; **97%** | 99.9%; 98% | 4,399 | 1.03 | 0.74; 1.08 s |
+| `line-overloaded` | 58.8%; **60%** | 89.6%; **95%** | 5,654; **5,900** | 1.04 | 0.45 s |
+| `line-overloaded-lost` | 52.7%; 45% | 84.5%; **92%** | 5,346; **5,500** | 1.07 | 1.33; 1.76 s |
+| `hub-lost` | 75.5% | 87.3% | 49,852; **50,000** | 3.37 | 1.53; 4.25 s |
+| `rush-hour`; `faults`; `hub` | | | 6,230; 6,087; 68,569 | | |
+
+0.6.0 ran beside `rush-hour` and just after `hub`, and gave 6,230 and 69,667. The CPU for a token was 53.4 µs against its 53.5, and 75.0 against its 74.3. Twelve idle servers took 2.9% of a core each, against its 6.8%.
+
+The next were made an hour earlier. They still had [the rule that let replies run after a loss](room-for-one-loss.md#holding-replies-back-after-a-loss). The checker passed them, and I failed to keep the audit's verdicts.
+
+| Scenario | On time; goal | Whole; goal | Tokens/s; goal | Prefills of a prompt | Longest calm wait; any |
+| --- | --- | --- | --- | --- | --- |
+| `push-alert` | 88.5%; **90%** | 100%; 98% | 12,389 | 1.74 | 0.88 s |
+| `push-alert-lost` | 37.1%; **40%** | 98.5%; 92% | 12,255; 11,500 | 2.52 | 1.55; 3.93 s |
+| `twin-hubs` | 98.7%; **99%** | 98.8%; 98% | 21,819; **23,500** | 1.81 | 1.46; 2.02 s |
+| `district-lost` | 100%; 97% | 98.3%; 98% | 5,137 | 1.41 | 0.85; 1.17 s |
+| `storm.py 5`, seed 7001 | 100%; 99% | 100%; 98% | 23,605 | 1.01 | 0.75 s |
+
+Two runs of `push-alert` that shared a machine had 85% on time.
+
 ## With running ahead
 
 These are of 341542f7. Those with a star are of 4b176534, which priced roomy helpers differently. All kept every promise, and phones ran 1 to 15 ms late at p99. Goals in bold were missed in some run.
@@ -69,11 +95,17 @@ Each of these waited for its host's CPUs. They are left out above, but they show
 | `hub-lost` | 2,093 | 0.28 s | 10% | 4,098 waits over 2 s, 1,528 resumes over 5 s, and 8 dark cells |
 | `push-alert-lost` | 436 | 0.17 s | 25% | 145 waits over 2 s, of up to 2.4 s |
 | `push-alert`, at 8bbed455 | 151 | 0.31 s | 68% | 73 waits over 2 s, of up to 2.8 s |
+| The three lines side by side | 599 | 0.03 to 0.09 s | 91%, 54% and 48% | Nothing |
+| The same on another host | 195 | 0.2 to 0.7 s | 53%, 27% and 26% | 4 and 66 waits over 2 s in the overloaded two, of up to 2.5 s |
+| `hub-lost` on that host | 62 | 0.08 s | 60% | 43 waits over 2 s, of up to 2.5 s |
+| The first 45 s of `twin-hubs`, two at a time | 109 to 320 | 0.11 to 0.25 s | 29% to 58% | 5 to 575 waits over 2 s, of up to 4.5 s |
 
-No token was lost or wrong in any of them.
+No token was lost or wrong in any of them. On the host of `hub-lost`'s 43 waits, `rush-hour` gave 5,416 beside 0.6.0's 5,666, and `hub` gave 42,834 before 0.6.0's 50,961, which waited less for the host. So 0.7.0 may bear a slow machine worse.
 
 ## Seeds of `chaos`
 
 291 fresh seeds from 310000000 passed at cab79d07. Of 1,000 from 311000000 at 80c575f0, [7 failed](bugs/seeds-that-still-fail.md). In one, a reply expired 0.6 s early. In another, a record listed a server that lacked shown tokens. No other lost, changed or leaked text. The first is fixed, and the second was a false alarm.
 
 Of 245 from 320000000 at 744ae2f2, one stood still for 10 s. Of 1,000 from 321000000 at 04ad1a8d, 8 failed: five were late, and three broke rules of the bench. None of those 1,245 lost, changed or leaked text.
+
+Of 1,000 from 330000000 at 41751286, [4 failed](bugs/seeds-that-still-fail.md#the-sweep-at-41751286). Three were late. In the fourth an engine that wavers had its earlier text win after a restore, under wrong dates, as in 0.6.0.

@@ -40,7 +40,7 @@ The phone never quotes such a session, since the cell's blocks may be those of t
 
 ## The first measurements
 
-The goal was 1,000 streams at reading speed, and under 50 ms added to a first token at p99. The streams held, and the 50 ms is still missed in long runs, after [a second attempt](#the-second-attempt) and [a third](#the-third-attempt). A cell has 1,000 seats, so the runs have 980 streams, and the probes and the staff have the rest.
+The goal was 1,000 streams at reading speed, and under 50 ms added to a first token at p99. The streams held, and after [a second attempt](#the-second-attempt) and [a third](#the-third-attempt) so does the 50 ms, but only on a quiet machine and without TLS. A cell has 1,000 seats, so the runs have 980 streams, and the probes and the staff have the rest.
 
 `benchmarks/station_gateway.py` ran on four cores of a virtual machine whose other 28 were busy. The three servers and the callers shared those four. There was no TLS, and the model was the stand-in. A p99 is of 200 or 240 probes each way, so it is their second or third worst.
 
@@ -137,7 +137,10 @@ Only a link that carries many riders, or a second process, would halve its CPU. 
 
 ## The third attempt
 
-**The 50 ms is still missed. With 1,000 streams for six minutes and no TLS, the gateway adds 95, 337 and 134 ms at p99, where the code before added 94, 51 and 204. A design that put off the full collection added 34, 37 and 27, but [was undone](#why-it-was-undone), since it could keep erased text for an hour.**
+**On a quiet machine the goal holds.** Three runs of 41751286, side by side on eight cores each, added 24, 17 and 22 ms at p99, and 11 to 13 ms at the median. Each had 1,000 streams for six minutes, no TLS, no wrong text and no refusal.
+The gateway took 70% of a core, and probes ran 3 ms late at p99. The worst first token took 0.9 s, and the longest pause of a stream 1.2 s, as one full collection would cause. The rest of this section was measured on a busy machine.
+
+**There the 50 ms is missed. With 1,000 streams for six minutes and no TLS, the gateway adds 95, 337 and 134 ms at p99, where the code before added 94, 51 and 204. A design that put off the full collection added 34, 37 and 27, but [was undone](#why-it-was-undone), since it could keep erased text for an hour.**
 
 ### A harder benchmark
 
@@ -213,7 +216,7 @@ The other wrong guess was that a pause of one second in 300 spares p99. At 85% o
 
 ### What is left
 
-- The full collection is what misses the goal. A forked child could look for garbage exactly, now that young collections take the templates' share, and the gateway would stop only if it found text. That is the next thing to try.
+- The full collection is what misses the goal on a busy machine. A forked child could look for garbage exactly, now that young collections take the templates' share, and the gateway would stop only if it found text. That is the next thing to try.
 - At four fifths of a core there is still little slack, and TLS uses it up. The profile is flat, and its dearest lines are those that first touch a rider's objects, so it is probably waiting for memory.
 - These were estimated from a profile at 2 to 3% of the core each, and not built: closing an idle phone's spare links, slowing its ticks, and `aiofastnet` for the callers' TLS. Only a link that carries many riders would change the order of the cost.
 
