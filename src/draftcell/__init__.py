@@ -1,3 +1,3 @@
 """A text generation server that lets hundreds of weak phones share one strong verifier."""
 
-__version__ = "0.7.0"
+__version__ = "0.8.0"
