@@ -464,3 +464,4 @@ These known issues have no file here, and are recorded where they were found:
 | [A renewed token shared the old one's denial at a station's gateway](renewed-token-shares-a-denial.md) | fixed | a tester of saved state and the rules |
 | [An edition that no server could take moved a cell, and then blocked every handover](edition-that-nobody-can-take.md) | fixed | a test of refused secrets |
 | [A verifier that started on crowded cores keeps refusing riders](crowded-start-keeps-its-costs.md) | open | a tester of the vLLM engine |
+| [A HEAD request gave one rider's stream to another](head-gives-a-stream-to-another-rider.md) | fixed | a tester of the riders' gateway |

@@ -246,6 +246,8 @@ class Gateway:
 
     async def _retrieve(self, http: web.Request) -> web.StreamResponse:
         if http.query.get("stream", "false") != "false":
+            if http.method == hdrs.METH_HEAD:  # its answer has no body, so it must not take her reply from its reader
+                raise bad_field("stream", "stream is not supported for HEAD; use GET")
             if (rider := http.get(RIDER)) is None:
                 raise bad_field("stream", "stream is supported for a stored response only with a rider's token")
             return await self._counted(http, RESPONSES, partial(self._continue, http, rider))

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Callable
 from typing import cast
 
 import msgspec
-from aiohttp import HttpVersion11, web
+from aiohttp import HttpVersion11, hdrs, web
 
 from draftcell.client import ClientError
 from draftcell.client.patience import awake_timeout
@@ -76,6 +76,7 @@ async def stream(
     HTTP/1.0, which nginx speaks by default, has no chunks, so any orderly close ends a body. Until the last event has
     left this process, the kernel is therefore told to reset the connection instead, even if the process is killed.
     """
+    assert http.method != hdrs.METH_HEAD, "a proxy would give these events to the connection's next caller"
     response, transport, whole = web.StreamResponse(headers=HEADERS), http.transport, False
     if transport is None or transport.is_closing():
         return response
@@ -84,6 +85,7 @@ async def stream(
     try:
         with contextlib.suppress(OSError):  # the reader has gone, or has stopped reading
             if unframed:
+                response.force_close()  # aiohttp would keep the connection, if asked to, and the body would never end
                 _reset_at_close(transport, True)
             await response.prepare(http)
             try:
