@@ -3,6 +3,9 @@
 A compaction first adds to the segments and syncs them. It then appends its entries to the log, and last a manifest,
 which lists the files and how much of each counts. Only after that sync is anything deleted. So a start that finds the
 logs sound goes by their last manifest, and a start that does not takes every sound frame of every file.
+
+A start reads the kernel's cache, which may hold what the last process failed to sync. So the first write syncs every
+file that the start adopted, before its manifest counts on them.
 """
 
 import logging
@@ -65,6 +68,7 @@ class CellFiles:
         self.lost = ""  # what the start found
         self.untidy = False  # the next write must have a manifest, and delete what that leaves out
         self._origin = Manifest(life=secrets.token_hex(4), start=secrets.token_hex(4))
+        self._adopted: dict[OpenFile, int] = {}  # by the start, and not yet synced: how much of each is known to be
         self._unread: list[OpenFile] = []  # by the start, and not yet kept
         self._newly_unread: list[Path] = []  # where those are kept, unless an earlier start has kept them
         self._given_up: list[Path] = []  # of those
@@ -108,13 +112,15 @@ class CellFiles:
         for log, each in manifests.items():
             ends[each.start] = max(ends.get(each.start, (0, 0)), (log.number, log.end))
         self._origin = replace(self._origin, life=manifest.life, ends=dict([*ends.items()][-STARTS_KEPT:]))
-        sound_logs = self._judge_logs(manifest, {log: at for log, (_, at) in read.items() if at is not None})
+        noted = self._noted()
+        sound_logs = self._judge_logs(manifest, noted, {log: at for log, (_, at) in read.items() if at is not None})
         if taken_back:
             manifest, sound_logs = Manifest(), False
         if sound_logs:
             self._logs = [log for log in self._logs if log.file.path.name in manifest.logs]
             self.segments = [segment for segment in self.segments if segment.file.path.name in manifest.segments]
         self._load_segments(manifest, sound_logs, check_all)
+        self._adopted = {file: self._synced_bytes(file, manifest, noted) for file in self._files()}
         self._leftovers, self.untidy = sorted(set(paths) - {file.path for file in self._files()}), True
         self._leftovers += taken_back
         self._unread = [part.file for part in found if part.file.unread]
@@ -136,7 +142,7 @@ class CellFiles:
                 self._append(self._logs[-1].sealed(entries))
             return
         self.untidy = True
-        if not self._logs:
+        if self._adopted or not self._logs:
             self._make_folder()
         if (
             not self._logs
@@ -149,11 +155,12 @@ class CellFiles:
             with suppress(FileNotFoundError):
                 unread.keep(self._unread[-1])
             self._unread.pop()
-        unsynced: list[OpenFile] = []
+        unsynced = self._write_adopted_again()
         kept = self._write_segments(compaction.archive if compaction else NO_CHANGE, unsynced)
         logs = self._logs[-1:] if compaction and compaction.trim else self._logs
-        with syncing(unsynced):
+        with syncing(list(dict.fromkeys(unsynced))):
             sync_folder(self.path)
+        self._adopted = {}
         extents = {segment.file.path.name: extent for segment, (_, extent) in kept.items()}
         manifest = replace(self._origin, logs={log.file.path.name: log.end for log in logs}, segments=extents)
         self._append(logs[-1].sealed(entries, encode(manifest)))
@@ -289,12 +296,34 @@ class CellFiles:
                 raise UserError(f"{self.path} has the files of two data folders, so move one's away. One has {sides}")
         return last
 
-    def _judge_logs(self, manifest: Manifest, skipped: dict[Log, int]) -> bool:
-        """True if no frame is skipped or missing."""
-        noted, ends = (0, 0), {log.file.path.name: log.end for log in self._logs}
+    def _noted(self) -> tuple[int, int]:
+        """The number of the log that had the last write, and where that ended."""
         with suppress(OSError):
             notes = (NOTE.unpack(body) for _, _, body in frames.scan(Path(self._note).read_bytes()) if body)
-            noted = next(notes, noted)
+            return next(notes, (0, 0))
+        return 0, 0
+
+    def _synced_bytes(self, file: OpenFile, manifest: Manifest, noted: tuple[int, int]) -> int:
+        """How much of that file an earlier process is known to have synced."""
+        name = file.path.name
+        if name.startswith(f"log-{noted[0]}-"):
+            return noted[1]
+        if name.startswith("log-"):
+            return manifest.logs.get(name, 0)
+        if name.startswith("sessions-"):
+            return manifest.segments.get(name, Extent()).size
+        return file.size  # an index counts only as far as a manifest has its checksum
+
+    def _write_adopted_again(self) -> list[OpenFile]:
+        """Returns the files to sync. After a sync that failed, the kernel takes those pages for clean."""
+        adopted = [file for file in self._files() if file in self._adopted]
+        for file in adopted:
+            file.write_again(self._adopted[file])
+        return adopted
+
+    def _judge_logs(self, manifest: Manifest, noted: tuple[int, int], skipped: dict[Log, int]) -> bool:
+        """True if no frame is skipped or missing."""
+        ends = {log.file.path.name: log.end for log in self._logs}
         hit = [log.file.path.name for log, place in skipped.items() if (log.number, place) < noted or not any(noted)]
         hit += [log.file.path.name for log in self._logs if log.file.unread]
         if hit := hit + [name for name, end in manifest.logs.items() if ends.get(name, -1) < end]:

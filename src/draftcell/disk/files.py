@@ -24,6 +24,17 @@ def sync(path: Path) -> None:
         os.close(file)
 
 
+def sync_found(folder: Path) -> None:
+    """Sync the files at the top of a folder, their names and its own, since a start takes what it reads for saved.
+
+    The last process may have ended before its sync, and a backup is put back with none. A disk that refuses must
+    still give what it holds, so this never fails.
+    """
+    for path in [*filter(Path.is_file, folder.iterdir()), folder, folder.absolute().parent]:
+        with suppress(OSError):
+            sync(path)
+
+
 def write_durably(path: Path, content: bytes) -> None:
     """A server's workers may write the same file at once, so they take turns at its draft."""
     draft = path.with_name(f"{path.name}.new")

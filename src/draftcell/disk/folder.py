@@ -19,7 +19,7 @@ from draftcell.disk.aside import UNREAD, delete_set_aside, set_aside
 from draftcell.disk.cell_files import CellFiles
 from draftcell.disk.cell_queue import RETRY_EVERY_S, WARN_EVERY_S, CellQueue
 from draftcell.disk.conversion import convert
-from draftcell.disk.files import is_full, leads_to, lock, reopen, unusable
+from draftcell.disk.files import is_full, leads_to, lock, reopen, sync_found, unusable
 from draftcell.disk.reader import SegmentReader
 from draftcell.disk.threads import watched
 from draftcell.disk.writer import Writer
@@ -45,6 +45,7 @@ def share_folder(path: Path, retention_s: int) -> int:
     """Take the folder alone, convert it, and then let workers in. Returns the lock, which keeps other servers out."""
     held = lock(path)
     try:
+        sync_found(path)
         convert(path, retention_s)
         fcntl.flock(held, fcntl.LOCK_SH)
     except OSError as error:
@@ -78,6 +79,7 @@ class DataFolder:
                 self._writer = Writer(self._lock, part.life) if part else Writer(self._lock)
                 undo.callback(self._writer.close)
                 if part is None:
+                    sync_found(path)
                     convert(path, retention_s)
                 self.full = is_full(path)  # at the start. Writes then wait until there is room.
                 if not self.full:

@@ -83,6 +83,13 @@ class OpenFile:
             if untouched:  # our own change must not hide another's
                 self.accept_changes()
 
+    def write_again(self, since: int) -> None:
+        """Make the next sync write all that it holds from that place on, as far as the disk can read it."""
+        for place in range(since, self.size, STEP_BYTES):
+            data = self.read(place, STEP_BYTES)
+            if not self.unread:
+                self.write_unsynced([(place, data)])
+
     def sync(self) -> None:
         os.fdatasync(self.descriptor)
 
