@@ -126,11 +126,11 @@ class RankedDrafter:
 
 
 class Storage(dict):
-    def read(self, rider):
-        return self.get(rider, b"")
+    def read(self, rider, done):
+        done(self.get(rider, b""))
 
     def update(self, rider, change):
-        self[rider] = change(self.read(rider))
+        self[rider] = change(self.get(rider, b""))
 
 
 class World(Listener):

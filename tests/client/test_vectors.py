@@ -25,6 +25,7 @@ SCRIPTS = {
         "blackouts",
         "drafts",
         "failover",
+        "places",
         "relays",
         "trees",
         "pacing",

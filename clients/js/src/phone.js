@@ -2,11 +2,11 @@ import { Drafting } from "./drafting.js";
 import { PhoneError } from "./error.js";
 import { checkIdentity, checkRequest, checkStation, checkStorage } from "./limits.js";
 import { Links } from "./links.js";
-import { Places } from "./places.js";
+import { erasureNames, Places } from "./places.js";
 import { Quoter } from "./quoting.js";
 import { Reply } from "./reply.js";
 import { Session } from "./session.js";
-import { usualStorage } from "./storage.js";
+import { ItemStorage, usualStorage } from "./storage.js";
 import { Voucher } from "./vouching.js";
 
 const TICK_MS = 50;
@@ -40,17 +40,17 @@ export class Phone {
     tokenizer = drafter?.tokenizer ?? 0,
     decode = null,
     locate = null,
-    storage = usualStorage(),
+    storage,
     WebSocket = globalThis.WebSocket,
   }) {
     checkIdentity(credential, tokenizer);
     checkStation(servers, cell);
-    checkStorage(storage);
+    if (storage !== undefined) checkStorage(storage);
     if (!WebSocket) throw new PhoneError("bad_request", "there is no global WebSocket here, so pass one");
     this.#hello = { type: "Hello", version: 1, credential, tokenizer, relays: true };
     this.#WebSocket = WebSocket;
     this.#locate = locate;
-    this.#places = new Places(storage);
+    this.#places = new Places(storage === undefined ? usualStorage() : storage && new ItemStorage(storage));
     if (typeof credential === "string") this.#places.greetedWith(credential);
     this.#drafting = new Drafting(drafter);
     this.#drafts = drafter !== null;
@@ -143,9 +143,8 @@ export class Phone {
     this.#tick();
   }
 
-  /** Cancels a running reply, and closes every link. */
+  /** Closes every link. A running reply is cancelled, and its loop throws, so that its reader cannot take it for whole. */
   close() {
-    this.#running?.abandon();
     this.#fail(new PhoneError("closed", "the phone was closed"));
     this.#links.close();
     this.#tick();
@@ -176,6 +175,7 @@ export class Phone {
         return this.#links.greetWith(token);
       },
       onSwitch: () => {
+        this.#places.servedBy(this.#links.primary.status.fleet ?? 0);
         this.#takePrefixes();
         this.#running?.switched();
       },
@@ -191,6 +191,7 @@ export class Phone {
   }
 
   #receive(message, fromPrimary) {
+    if (message.type === "Kept") return this.#places.forget(erasureNames(message.erasures));
     if (message.type === "Posted") return this.#quoter.noticeboard.posted(message);
     if (message.type !== "Prefixes") return this.#running?.receive(message, fromPrimary);
     if (!this.#takePrefixes() && !this.#links.everServed) this.#quoter.prefixes = message;

@@ -3,36 +3,42 @@
 // A request that is asked again is resumed from its reply's cell, by the hash of the text that was shown. So it cannot
 // start over in another cell, or be given a shorter or another copy unnoticed.
 //
-// The places also go to the device's storage, for a later page. That copy may lag what was shown, so a phone never
-// vouches by it. It holds digests and no text, and drops what an erasure has taken.
+// The places also go to the device's storage, for other pages. A place is *opened* there when its reply is admitted,
+// and *closed* when the app has had its last token, so one that is left open shows that the app was killed.
+// A phone never vouches by the stored copy. That holds digests and no text, and drops what an erasure has taken.
 import { digest } from "./digest.js";
-import { isCount } from "./wire.js";
+import * as stored from "./stored-places.js";
 
-const PLACES_KEPT = 256;
-export const LONGEST_RETENTION_MS = 86_400_000;
 const ITEM = "draftcell-places-";
-const SESSION_BYTES = 12;
+const NEVER_OPENED = -1;
+
+/** The fields of a place whose request has no reply. */
+export const NO_REPLY = { session: null, length: 0, textHash: 0, closed: true };
 
 export const NOWHERE = {
-  session: null,
+  ...NO_REPLY,
+  fleet: 0,
   cell: 0,
   shown: false,
   servedOn: 0,
-  length: 0,
-  textHash: 0,
   room: 0,
   erasures: [],
+  engine: 0,
+  openedOn: NEVER_OPENED,
   sure: false,
 };
 
-export const isSessionId = (value) => Array.isArray(value) && value.length === SESSION_BYTES && value.every(isCount);
+/**
+ * Whether a reply that this engine makes anew, and that has the place's hash, repeats all that was shown.
+ *
+ * An app that was killed was shown more than the hash covers. Only the same exact engine is sure to repeat that too.
+ */
+export const canCheck = (first, engine) => first.closed || (engine !== 0 && engine === first.engine);
 
-const isHash = (value) => Number.isInteger(value) && value >= 0 && value < 2 ** 32;
+/** The erasures of an `Admit` or a `Kept`, as a place holds them. */
+export const erasureNames = (erasures) => erasures.map((erasure) => erasure.join());
 
-function isStored(place) {
-  if (!isSessionId(place?.session) || !Array.isArray(place.erasures)) return false;
-  return [place.cell, place.length, place.room].every(isCount) && isHash(place.textHash);
-}
+const includesAll = (all, some) => some.every((each) => all.includes(each));
 
 /** The name that a token gives its holder, unchecked. In a fleet with no secret, a credential is a name. */
 function riderOf(token) {
@@ -46,11 +52,13 @@ function riderOf(token) {
 export class Places {
   /** By the digests of their requests, the latest last. */
   #latest = new Map();
+  /** One of storage.js, or null. */
   #storage;
   /** The name of the rider's item in the storage, once there is a token. */
   #item = null;
-  /** Of that rider, that it has heard of. */
-  #erasures = new Set();
+  #fleet = 0;
+  /** Of that rider in that fleet, that it has heard of. */
+  #erasures = [];
 
   constructor(storage) {
     this.#storage = storage;
@@ -61,65 +69,99 @@ export class Places {
     if (this.#storage) this.#item = ITEM + digest(riderOf(token));
   }
 
+  servedBy(fleet) {
+    if (fleet !== this.#fleet) [this.#fleet, this.#erasures] = [fleet, []];
+  }
+
   /**
    * Its `session`, the `cell` that last admitted it, whether it has been `shown` any token, and the date it was last
-   * `servedOn`. `length` and `textHash` are of text that the app has been given, and it may be `sure` that this was all.
-   * The `terms` are those of a `Voucher`, and `room` and `erasures` are as an `Admit` gave them.
+   * `servedOn`. `length` and `textHash` are of text that the app has been given. The pages that have read the reply are
+   * ordered by `openedOn`. It is `closed` if the last was given no more than `length`, and `sure` if that was this one.
+   * The `terms` are those of a `Voucher`, and `room`, `erasures` and `engine` are as an `Admit` gave them.
    */
   of(request, isNew) {
     const key = digest(JSON.stringify({ ...request, seed: `${request.seed}` }));
-    const place = this.#latest.get(key) ?? { key, ...NOWHERE, maybeStored: !isNew, terms: new Map() };
-    this.#latest.delete(key);
-    this.#latest.set(key, place);
-    if (this.#latest.size > PLACES_KEPT) this.#latest.delete(this.#latest.keys().next().value);
+    const place = this.#latest.get(key) ?? { key, ...NOWHERE, terms: new Map() };
+    place.maybeStored = place.shown || !isNew;
+    this.#keep(place);
     return place;
   }
 
-  /** Fills the place in from what an earlier page stored. Call once a link is open. */
-  recall(place) {
-    if (!this.#item || !place.maybeStored) return;
-    place.maybeStored = false;
-    const stored = this.#living().find(({ key }) => key === place.key);
-    if (!stored || place.session) return;
-    const { session, cell, servedOn, length, textHash, room, erasures, guessMs } = stored;
-    Object.assign(place, { session: Uint8Array.from(session), cell, servedOn, length, textHash, room, erasures });
-    Object.assign(place, { guessMs, shown: true });
+  #keep(place) {
+    this.#latest.delete(place.key);
+    this.#latest.set(place.key, place);
+    if (this.#latest.size > stored.PLACES_KEPT) this.#latest.delete(this.#latest.keys().next().value);
   }
 
-  /** The `guessMs` of the links that served the place, if an earlier page stored it: how quick its handshakes were. */
-  guessMs(place) {
-    const stored = this.#item && place.maybeStored && this.#living().find(({ key }) => key === place.key);
-    return typeof stored?.guessMs === "number" ? stored.guessMs : Infinity;
+  /** What the storage has now, for `recall`. It may call back at once. */
+  read(place, done) {
+    if (this.#item && place.maybeStored) this.#storage.read(this.#item, (text) => done(stored.decode(text)));
+    else done([]);
   }
 
-  /** One that has no text is taken out of the storage. So are those that began before one of its erasures. */
-  store({ key, session, cell, servedOn, length, textHash, room, erasures, guessMs }) {
-    for (const erasure of erasures) this.#erasures.add(erasure);
-    for (const [each, place] of this.#latest) if (place.session && this.#isErased(place)) this.#latest.delete(each);
+  /** Brings the place up to date, if another page has opened it since this one. Call once there is a primary. */
+  recall(place, places) {
+    if (place.fleet && place.fleet !== this.#fleet) Object.assign(place, NO_REPLY, { openedOn: NEVER_OPENED });
+    place.fleet = this.#fleet;
+    const theirs = stored.find(places, this.#fleet, place.key);
+    if (!(theirs?.openedOn > place.openedOn) || !includesAll(theirs.erasures, this.#erasures)) return;
+    Object.assign(place, lasting(theirs), { session: Uint8Array.from(theirs.session), shown: true, sure: false });
+  }
+
+  /** The app is about to be given tokens of it. */
+  open(place) {
+    Object.assign(place, { openedOn: Math.max(Date.now(), place.openedOn + 1), fleet: this.#fleet, closed: false });
+    if (place.key && includesAll(place.erasures, this.#erasures)) this.#keep(place);
+    this.store(place);
+  }
+
+  /** One of which nothing was shown is taken out of the storage. One that has no key is no request's. */
+  store(place) {
+    this.forget(place.erasures);
+    if (!place.key) return;
+    const [fleet, { key, openedOn }] = [this.#fleet, place];
+    const ours = place.session && (place.length > 0 || !place.closed) ? lasting(place) : null;
+    this.#change((places) => stored.replaced(places, fleet, { key, openedOn }, ours));
+  }
+
+  /** Its cell no longer has the reply, whichever page stored it. */
+  drop(place) {
+    const { session, cell } = place;
+    Object.assign(place, NO_REPLY);
+    this.#dropAll((each) => each.cell === cell && each.session.join() === session?.join());
+  }
+
+  /** Drops the places of replies that began before any of these erasures of the rider. */
+  forget(erasures) {
+    if (includesAll(this.#erasures, erasures)) return;
+    const known = (this.#erasures = [...new Set([...this.#erasures, ...erasures])]);
+    this.#dropAll((each) => !includesAll(each.erasures, known));
+  }
+
+  /** An erasure whose id is not known has taken that reply, and so all that no later erasure had spared. */
+  forgetUpTo(erased) {
+    const known = [...this.#erasures, ...erased.erasures];
+    this.#dropAll((each) => includesAll(known, each.erasures));
+  }
+
+  #dropAll(isGone) {
+    const fleet = this.#fleet;
+    for (const [key, place] of this.#latest) if (place.session && isGone(place)) this.#latest.delete(key);
+    this.#change((places) => stored.without(places, fleet, isGone));
+  }
+
+  /** Other pages may have stored places too, so the edit is made to what the storage has by then. */
+  #change(edit) {
     if (!this.#item) return;
-    // Another tab of the same rider may have stored places too.
-    const places = this.#living().filter((place) => place.key !== key);
-    if (session && length > 0 && !this.#isErased({ erasures }))
-      places.push({ key, session: [...session], cell, servedOn, length, textHash, room, erasures, guessMs });
-    try {
-      this.#storage.setItem(this.#item, JSON.stringify(places.slice(-PLACES_KEPT)));
-    } catch (error) {
-      console.warn("a later run of this app will not know where its replies are", error);
-      this.#storage = this.#item = null;
-    }
+    const [fleet, erasures] = [this.#fleet, this.#erasures];
+    const isErased = (place) => !includesAll(place.erasures, erasures);
+    this.#storage.update(this.#item, (text) =>
+      stored.encode(stored.without(edit(stored.decode(text)), fleet, isErased)),
+    );
   }
+}
 
-  #isErased({ erasures }) {
-    return [...this.#erasures].some((erasure) => !erasures.includes(erasure));
-  }
-
-  /** The stored places whose replies may still exist. A damaged item counts as empty. */
-  #living() {
-    try {
-      const places = JSON.parse(this.#storage.getItem(this.#item)).filter(isStored);
-      return places.filter((place) => Date.now() < place.servedOn + LONGEST_RETENTION_MS && !this.#isErased(place));
-    } catch {
-      return [];
-    }
-  }
+/** The fields of a place that outlast the app. */
+function lasting({ session, cell, servedOn, length, textHash, room, erasures, guessMs, openedOn, closed, engine }) {
+  return { session: [...session], cell, servedOn, length, textHash, room, erasures, guessMs, openedOn, closed, engine };
 }

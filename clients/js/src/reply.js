@@ -34,7 +34,7 @@ export class Reply extends EventTarget {
     return this.#session.withheld ? [] : [...this.#session.chain.draft];
   }
 
-  /** "end", "length", "stop" or "cancelled"; null while the reply runs, and after an error. */
+  /** "end", "length", "stop" or "cancelled"; null while the reply runs, and after an error other than `closed`. */
   get finish() {
     return this.#session.finish;
   }

@@ -1,8 +1,9 @@
 // One request's side of the protocol: asking, resuming, taking acks and sending drafts.
 import { Chain } from "./chain.js";
 import { PhoneError } from "./error.js";
-import { LONGEST_RETENTION_MS, NOWHERE } from "./places.js";
+import { canCheck, erasureNames, NO_REPLY, NOWHERE } from "./places.js";
 import { crc32 } from "./quoting.js";
+import { guessMs, LONGEST_RETENTION_MS } from "./stored-places.js";
 import { Tree } from "./tree.js";
 import { pack } from "./wire.js";
 
@@ -14,6 +15,7 @@ const LEAST_RETRY_MS = 50;
 // A second less than a silent phone's seat is kept.
 const SEAT_SAFE_MS = 9000;
 const FINISHES = [null, "end", "length", "stop"];
+const ERASED = "an operator has erased this phone's sessions";
 const IN_DOUBT = "a server that may hold more of this reply is away; wait, or make a new request";
 const LONG_SILENT = "the reply's cell does not answer, and has not served it for longer than replies are kept";
 
@@ -44,6 +46,11 @@ export class Session extends EventTarget {
   #place;
   /** The place of a reply that this one has yet to repeat. */
   #first = null;
+  /** It has opened its place, which `#wasClosed` until then. */
+  #opened = false;
+  #wasClosed = false;
+  /** It is reading the device's storage, before it asks. */
+  #reading = false;
   /** Known once it is admitted. */
   #id = null;
   /** A handover's ticket, whose admission came before the id was known. */
@@ -95,6 +102,7 @@ export class Session extends EventTarget {
       if (earlier.grewOn) this.#waitedBeforeMs = Math.max(Date.now() - earlier.grewOn, 0);
     }
     place.shown ||= this.#hadBefore > 0;
+    if (earlier?.session || this.#hadBefore > place.length) place.closed = false;
     drafting.restart(this);
   }
 
@@ -155,7 +163,11 @@ export class Session extends EventTarget {
 
   /** The rider is known. An app that has restarted in mid-reply need not wait out each server that is paused. */
   greeted() {
-    if (this.#links.guessMs === Infinity) this.#links.recallSpeed(this.#places.guessMs(this.#place));
+    if (this.#links.guessMs !== Infinity) return;
+    this.#places.read(this.#place, (stored) => {
+      const guess = guessMs(stored, this.#place.key);
+      if (guess !== null) this.#links.recallSpeed(guess);
+    });
   }
 
   /** A newcomer that was refused keeps to its time, so that it does not crowd the resumes of a failover. */
@@ -165,9 +177,22 @@ export class Session extends EventTarget {
     this.ask();
   }
 
-  /** Sends `Ask` or `Resume`, if there is a primary to hear it. */
+  /** Until it is admitted, another page may have had more of the reply than this one knows. */
   ask(repeats = 0) {
-    if (this.#links.primary) this.#places.recall(this.#place);
+    if (this.#id || !this.#links.primary) return this.#askNow(repeats);
+    if (this.#reading) return;
+    this.#reading = true;
+    const place = this.#place;
+    this.#places.read(place, (stored) => {
+      this.#reading = false;
+      if (!this.running) return;
+      if (!this.#id && this.#links.primary) this.#places.recall(place, stored);
+      this.#askNow(repeats);
+    });
+  }
+
+  /** Sends `Ask` or `Resume`, if there is a primary to hear it. */
+  #askNow(repeats) {
     this.chain.unsend();
     const pacedMs = this.#resumed ? 0 : this.#links.pacer.waitMs;
     const request = { ...this.#worded(), ...this.#vouch(), ...(this.#resumed ? this.#resume() : this.#firstAsk()) };
@@ -228,11 +253,11 @@ export class Session extends EventTarget {
     this.#send({ type: "Leave" });
   }
 
-  /** Ends the reply from this side, with an error or else as cancelled, and frees the seat. */
-  abandon(error) {
+  /** Ends the reply from this side, and frees the seat. It counts as cancelled if the app ended it. */
+  abandon(error = null) {
     if (!this.running) return;
     this.leave();
-    this.end(error ? { error } : { finish: "cancelled" });
+    this.end({ error, finish: !error || error.code === "closed" ? "cancelled" : null });
   }
 
   /** The fields of a vouch, if one is due. It follows the hash, which is 0 for no tokens. */
@@ -263,9 +288,22 @@ export class Session extends EventTarget {
   #noteShown(whole = false) {
     const { shown } = this;
     if (this.withheld || !(whole || shown.length >= Math.max(this.#place.length, 1))) return false;
-    const { guessMs } = this.#links;
-    this.#places.store(Object.assign(this.#place, { length: shown.length, textHash: hashOf(shown), guessMs }));
+    Object.assign(this.#place, { length: shown.length, textHash: hashOf(shown), guessMs: this.#links.guessMs });
     return true;
+  }
+
+  #openPlace() {
+    [this.#opened, this.#wasClosed] = [true, this.#place.closed];
+    this.#places.open(this.#place);
+  }
+
+  /** A session's first ack brings all that is saved, and so all that any page has been shown. */
+  #closePlace(whole) {
+    const noted = this.#noteShown(whole);
+    if (noted) this.#place.sure = this.#hasAll;
+    if (noted && (whole || this.#hasAll)) this.#place.closed = true;
+    else if (this.#opened && !this.#acked) this.#place.closed = this.#wasClosed;
+    if (noted || this.#opened) this.#places.store(this.#place);
   }
 
   /** The cell lacks that text. The reply may simply have expired, so the request goes on without it. */
@@ -278,19 +316,21 @@ export class Session extends EventTarget {
    * The app did ask, so it may. But a first reply that may still exist stays the request's, until this one has repeated
    * it. Another text is neither shown, nor carried to a cell where it could replace the first.
    */
-  #startOver({ expired }) {
+  #startOver() {
     this.#ticket = this.#nextTicket();
-    if (this.#place.length > 0 && !expired) [this.#first, this.#place] = [this.#place, { ...NOWHERE }];
-    else this.#places.store(Object.assign(this.#place, { session: null, length: 0 }));
+    if (this.#place.length > 0 || !this.#place.closed) [this.#first, this.#place] = [this.#place, { ...NOWHERE }];
+    else Object.assign(this.#place, NO_REPLY);
   }
 
   #mayRepeat(first, finished) {
     const { final } = this.chain;
+    const { erasures, engine } = this.#place;
+    if (!canCheck(first, engine)) return false;
     if (final.length < first.length) return !finished;
     if (hashOf(final.slice(0, first.length)) !== first.textHash) return false;
-    const { erasures } = this.#place;
-    this.#place = Object.assign(first, { session: this.#id, cell: this.#cell, servedOn: Date.now(), erasures });
+    this.#place = Object.assign(first, { session: this.#id, cell: this.#cell, servedOn: Date.now(), erasures, engine });
     this.#first = null;
+    this.#openPlace();
     return true;
   }
 
@@ -310,9 +350,8 @@ export class Session extends EventTarget {
   }
 
   #fail({ code, message, wording, servers }) {
-    if (code === "unknown_session" && !this.#id && this.#resumed) {
-      this.#startOver({ expired: true });
-      this.ask();
+    if (code === "unknown_session") {
+      this.#gone(new PhoneError(code, message));
     } else if (this.#proving && code !== "other_model") {
       this.#giveUpProof();
     } else {
@@ -320,6 +359,16 @@ export class Session extends EventTarget {
       const options = wording && { cause: { wording, servers } };
       this.end({ error: new PhoneError(savedDiffers ? "contradiction" : code, message, options) });
     }
+  }
+
+  /** The reply has expired or been erased. A request that was only repeated begins anew. */
+  #gone(error) {
+    const repeated = !this.#id && this.#resumed;
+    if (error.message === ERASED) this.#places.forgetUpTo(this.#place);
+    this.#places.drop(this.#place);
+    if (!repeated) return this.end({ error });
+    this.#ticket = this.#nextTicket();
+    this.ask();
   }
 
   #resume() {
@@ -342,8 +391,8 @@ export class Session extends EventTarget {
   }
 
   #wait({ reason, term }) {
-    if (reason === LONG_SILENT && !this.#id && this.#coversEarlierPage) {
-      this.#startOver({ expired: false });
+    if (reason === LONG_SILENT && !this.#id && this.#resumed && this.#place.length >= this.#hadBefore) {
+      this.#startOver();
       return this.ask();
     }
     if (term && `${term}` !== `${this.#doubtThere}`) {
@@ -368,15 +417,16 @@ export class Session extends EventTarget {
     this.#refused = this.wantsSpares = true;
   }
 
-  #admit({ session, room, erasures = [] }, fromPrimary) {
+  #admit({ session, room, erasures = [], engine = 0 }, fromPrimary) {
     const moved = this.#place.cell !== this.#cell;
     if (room) this.#place.room = room;
     this.#id ??= session;
     if (!this.#quotable) this.#quoter.remember(this.#id, this.request, this.chain.final);
     this.#quotable = true;
-    Object.assign(this.#place, { session: this.#id, cell: this.#cell, servedOn: Date.now() });
-    this.#place.erasures = erasures.map((erasure) => erasure.join());
-    if (moved && this.#place.length > 0) this.#places.store(this.#place);
+    Object.assign(this.#place, { session: this.#id, cell: this.#cell, servedOn: Date.now(), engine });
+    this.#place.erasures = erasureNames(erasures);
+    if (!this.#opened) this.#openPlace();
+    else if (moved) this.#places.store(this.#place);
     this.#doubtThere = null;
     this.#changed();
     if (!fromPrimary) return;
@@ -412,12 +462,13 @@ export class Session extends EventTarget {
     }
     if (!this.chain.commit(fresh)) this.#drafting.restart(this);
     if (this.#first && !this.#mayRepeat(this.#first, ack.finish !== 0)) {
-      const message = "the first reply's cell does not answer, and this one gives another; ask with a new seed";
+      const message = "the first reply's cell does not answer, and this one may give another; ask with a new seed";
       return this.abandon(new PhoneError("contradiction", message));
     }
     if (fresh.length > 0 && this.#place.length === 0) {
       this.#place.sure = false;
       this.#noteShown(); // in case the app is killed in mid-reply
+      this.#places.store(this.#place);
     }
     if (ack.finish !== 0) {
       this.leave();
@@ -465,7 +516,7 @@ export class Session extends EventTarget {
   }
 
   end({ finish = null, error = null }) {
-    if (this.#noteShown(finish !== null && finish !== "cancelled")) this.#place.sure = this.#hasAll;
+    if (this.#place.session) this.#closePlace(finish !== null && finish !== "cancelled");
     this.finish = finish;
     this.error = error;
     this.refusal = null;

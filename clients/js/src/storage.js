@@ -1,39 +1,56 @@
-// Where a phone's places outlast the app: a browser's localStorage, or a folder that looks like it.
-import { LONGEST_RETENTION_MS } from "./places.js";
+// Where a phone's places outlast the app: a browser's localStorage or the app's own, or a folder in Node.js.
+//
+// Each has `read(item, done)`, which gives the item's text with this run's changes, and `update(item, change)`. Neither
+// throws. A change may be made more than once, and one that could not be written is tried again with the next.
+import { FolderStorage } from "./folder.js";
+import { Unwritten, warnOfLoss } from "./unwritten.js";
 
-const SUFFIX = ".places";
+// Browsers pass a tab's writes on to other tabs within this time, and have no lock for them.
+const SETTLE_MS = 500;
 
-/** Has one file for each item, which only its owner can read. */
-class FolderStorage {
-  #fs;
-  #folder;
-  #swept = false;
+/** For anything that has `getItem` and `setItem`. */
+export class ItemStorage {
+  #items;
+  #unwritten = new Unwritten();
+  #warned = false;
 
-  constructor(fs, folder) {
-    this.#fs = fs;
-    this.#folder = folder;
+  constructor(items) {
+    this.#items = items;
   }
 
-  getItem(name) {
-    return this.#fs.readFileSync(`${this.#folder}/${name}${SUFFIX}`, "utf8");
+  read(item, done) {
+    let text = null;
+    try {
+      text = this.#items.getItem(item);
+    } catch {
+      // It may be back for the next request.
+    }
+    done(this.#unwritten.of(item).applyTo(text));
   }
 
-  setItem(name, value) {
-    const draft = `${this.#folder}/${crypto.randomUUID()}${SUFFIX}`;
-    this.#fs.mkdirSync(this.#folder, { recursive: true, mode: 0o700 });
-    this.#sweep();
-    this.#fs.writeFileSync(draft, value, { mode: 0o600 });
-    this.#fs.renameSync(draft, `${this.#folder}/${name}${SUFFIX}`);
+  /** Another tab may be writing just now, from a copy that lacks this change. So it is made again a moment later. */
+  update(item, change) {
+    this.#unwritten.add(item, change);
+    const changes = this.#unwritten.of(item);
+    if (!this.#write(item, (text) => changes.applyTo(text))) return;
+    const timer = setTimeout(() => {
+      const all = this.#unwritten.of(item);
+      // An item that is missing has been cleared by the app.
+      if (this.#write(item, (text) => text && all.applyTo(text))) changes.written();
+    }, SETTLE_MS);
+    timer.unref?.();
   }
 
-  /** Deletes the files of riders who have not come back, once all of their replies have expired. */
-  #sweep() {
-    if (this.#swept) return;
-    this.#swept = true;
-    for (const name of this.#fs.readdirSync(this.#folder).filter((each) => each.endsWith(SUFFIX))) {
-      const path = `${this.#folder}/${name}`;
-      const writtenOn = this.#fs.statSync(path, { throwIfNoEntry: false })?.mtimeMs;
-      if (writtenOn < Date.now() - LONGEST_RETENTION_MS) this.#fs.rmSync(path, { force: true });
+  #write(item, change) {
+    try {
+      const before = this.#items.getItem(item);
+      const after = change(before);
+      if (after !== before) this.#items.setItem(item, after);
+      return true;
+    } catch (error) {
+      if (!this.#warned) warnOfLoss(error);
+      this.#warned = true;
+      return false;
     }
   }
 }
@@ -42,9 +59,9 @@ class FolderStorage {
 export function usualStorage() {
   try {
     const { process } = globalThis;
-    if (!process?.getBuiltinModule) return globalThis.localStorage ?? null;
+    if (!process?.getBuiltinModule) return globalThis.localStorage ? new ItemStorage(globalThis.localStorage) : null;
     const state = process.env.XDG_STATE_HOME || `${process.getBuiltinModule("node:os").homedir()}/.local/state`;
-    return new FolderStorage(process.getBuiltinModule("node:fs"), `${state}/draftcell`);
+    return FolderStorage.at(`${state}/draftcell`);
   } catch {
     return null;
   }

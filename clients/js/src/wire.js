@@ -112,8 +112,15 @@ const MESSAGES = [
     { notice: str },
     { prefixes: wide },
     { spares_ms: count },
+    { fleet: count },
   ],
-  [17, "Admit", { ticket: count, session: bin }, { erasures: listOf(bin), cached: count, room: count }],
+  [
+    17,
+    "Admit",
+    { ticket: count, session: bin },
+    { erasures: listOf(bin), cached: count, room: count },
+    { mark: bin, engine: count },
+  ],
   [18, "Ack", { ticket: count, position: count, tokens, finish: count, stamp: count, order }],
   [
     18,

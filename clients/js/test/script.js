@@ -17,6 +17,7 @@ export function fromJson(json) {
   if (binary in message) message[binary] = Uint8Array.from(Buffer.from(message[binary], "hex"));
   if (typeof message.request?.seed === "string") message.request.seed = BigInt(message.request.seed);
   if (message.erasures) message.erasures = message.erasures.map((hex) => Uint8Array.from(Buffer.from(hex, "hex")));
+  if (message.type === "Admit" && "engine" in message) message.mark = new Uint8Array();
   if (message.shape) message.shape = Uint8Array.from(Buffer.from(message.shape, "hex"));
   return message;
 }

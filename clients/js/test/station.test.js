@@ -313,7 +313,12 @@ test("a cut that is kept from the last chat splits no character", () => {
 });
 
 /** Two models spell the same ids otherwise. The cell replies 0, 1 to a phone with one of the tokenizers that it `gives`. */
-function twoTokenizers(t, gives, { template = "Hi", pieces = { 1: ["Next ", "train"], 2: ["Gib", "berish"] } } = {}) {
+function twoTokenizers(
+  t,
+  gives,
+  { template = "Hi", pieces = { 1: ["Next ", "train"], 2: ["Gib", "berish"] }, vouches } = {},
+) {
+  const inDoubt = vouches && { share_bytes_s: 0, overhead_bytes: 0, packed_ms: 0, relayed: false, doubt: 77 };
   const wordingOf = (number) => ({ template: number, name: number });
   class WebSocket {
     constructor(url) {
@@ -322,14 +327,15 @@ function twoTokenizers(t, gives, { template = "Hi", pieces = { 1: ["Next ", "tra
     }
     send(bytes) {
       const say = (message) => setTimeout(() => this.onmessage?.({ data: encode(message) }));
-      const { type, ticket, tokenizer, position = 0 } = decode(bytes);
+      const { type, ticket, tokenizer, vouch = 0, position = 0 } = decode(bytes);
       const [own, servers] = [Number(this.url.at(-1)), [this.url]];
       const found = { station: "a", cell: 0, servers, model: `${own}`, tokenizer: own, context_tokens: 0, better: [] };
       if (type === "Find")
         say({ type: "Found", ...found, files: filesOf(template, pieces[own]), wording: wordingOf(own) });
-      if (type === "Hello") say({ type: "Status", epoch: 1, serving: true, servers, padding: 0 });
+      if (type === "Hello") say({ type: "Status", epoch: 1, serving: true, servers, padding: 0, ...inDoubt });
       this.tokenizer ??= tokenizer;
       if (!ticket) return;
+      vouches?.push(vouch);
       const other = { code: "other_model", message: "", wording: wordingOf(gives[0]), servers: [`ws://s${gives[0]}`] };
       if (!gives.includes(this.tokenizer)) return say({ type: "Error", ticket, ...other });
       const order = { send_at: 0, step: 0, send_max: 0, draft_max: 0 };
@@ -372,6 +378,21 @@ test("a chat's choices run in turn, each with the next seed", async (t) => {
     said.push([reply.saved.request.seed, said.length === 1 ? "skipped" : (await reply.whole()).content]);
   assert.deepEqual(said.flat(), [`${chat.seed}`, "Next train", "0", "skipped", "1", "Next train"]);
   assert.throws(() => [...client.choices(chat, 2)], /n must be 1 at a temperature of 0/);
+});
+
+test("choices are vouched for at a cell in doubt only if the client drew their seeds", async (t) => {
+  const vouches = [];
+  const client = await twoTokenizers(t, [1], { vouches })("ws://s1");
+  const chat = { messages: [{ role: "user", content: "Hi" }], temperature: 1 };
+  for (const each of [chat, { ...chat, seed: 5 }]) for (const reply of client.choices(each, 2)) await reply.whole();
+  assert.deepEqual(vouches, [77, 77, 0, 0]);
+});
+
+test("closing the client fails a running reply, which would otherwise pass for whole", async (t) => {
+  const client = await twoTokenizers(t, [1])("ws://s1");
+  const reply = client.chat({ messages: [{ role: "user", content: "Hi" }] });
+  client.close();
+  await assert.rejects(reply.whole(), { code: "closed" });
 });
 
 test("a client takes the tokenizer that its cell gives, if its server has another", async (t) => {

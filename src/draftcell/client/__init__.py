@@ -10,6 +10,7 @@ from draftcell.client.errors import (
     RequestError,
     UnavailableError,
 )
+from draftcell.client.saved import Saved
 from draftcell.client.station import Station, find_station
 from draftcell.client.tls import phone_tls
 from draftcell.models.chats import chat_blocks
@@ -38,6 +39,7 @@ __all__ = [
     "Request",
     "RequestError",
     "Rules",
+    "Saved",
     "Station",
     "Tool",
     "ToolCall",

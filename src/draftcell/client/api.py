@@ -9,7 +9,7 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
-from typing import NamedTuple, Self, TypeVar
+from typing import Self, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -27,6 +27,7 @@ from draftcell.client.errors import (
 )
 from draftcell.client.patience import Patience, awake_timeout
 from draftcell.client.phone import NoDrafter, Phone
+from draftcell.client.saved import Saved as Saved
 from draftcell.client.session import ANSWER_WITHIN_S, Listener
 from draftcell.client.station import find_model, find_station
 from draftcell.client.storage import FolderStorage
@@ -61,13 +62,6 @@ class Update(Struct):
     draft: list[int]  # the phone's whole guess at what follows them
 
 
-class Saved(NamedTuple):
-    """Where a reply is saved."""
-
-    session: bytes
-    cell: int  # that admitted it
-
-
 class Rules(Struct, frozen=True):
     """Those of the operator's rules that an app must know to write a request."""
 
@@ -94,6 +88,7 @@ class Reply(Listener):
         wording: Wording | None = None,
         learn: Callable[[OtherModelError], Awaitable[bool]] | None = None,
         wake_by: Waker = operator.call,
+        all_shown: bool = False,
     ) -> None:
         self._phone = phone
         self._wake_by = wake_by
@@ -109,7 +104,7 @@ class Reply(Listener):
         self._settled: ReplyText | None = None  # it holds text back, which the next loop must get
         self._drafts_wanted = False
         if isinstance(request, Saved):
-            self._session = phone.resume(*request, self)
+            self._session = phone.resume(request, self, all_shown)
         else:
             self._session = phone.ask(request, self, new, wording)
         self._patience = Patience(clock, patience_s, self._give_up, self._session.uploading)
@@ -126,10 +121,10 @@ class Reply(Listener):
 
     @property
     def saved(self) -> Saved:
-        """For `Client.resume`. Await `admission` first."""
-        if self._session.id is None:
+        """For `Client.resume`. Await `admission` first, and take it afresh as the reply grows."""
+        if (saved := self._session.saved) is None:
             raise RuntimeError("a reply is saved only once it has been admitted")
-        return Saved(self._session.id, self._session.saved_in)
+        return saved
 
     @property
     def finish(self) -> Finish:
@@ -427,13 +422,15 @@ class Client:
         self._reply = Reply(self._clock, self._phone, self._text, request, *how, self.wake_by)
         return self._reply
 
-    def resume(self, saved: Saved) -> Reply:
-        """Read one of this rider's replies from its start, and go on with it. It fails rather than begin anew."""
+    def resume(self, saved: Saved, *, all_shown: bool = False) -> Reply:
+        """Read one of this rider's replies from its start, and go on with it. It fails rather than begin anew.
+
+        Say `all_shown` only if nobody was shown more of it than `saved` covers. A cell in doubt can then serve it.
+        """
         self._check_open()
         self._phone.use_text(self._text)
-        self._reply = Reply(
-            self._clock, self._phone, self._text, Saved(*saved), self._patience_s, math.inf, wake_by=self.wake_by
-        )
+        reading = self._clock, self._phone, self._text, Saved(*saved), self._patience_s, math.inf
+        self._reply = Reply(*reading, learn=self._learn, wake_by=self.wake_by, all_shown=all_shown)
         return self._reply
 
     def choices(self, request: Request, n: int, *, new: bool = False) -> Iterator[Reply]:

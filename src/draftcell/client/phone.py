@@ -5,12 +5,15 @@ from contextlib import suppress
 from functools import partial
 from urllib.parse import urlsplit
 
+from msgspec.structs import replace
+
 from draftcell.client.credential import Renewable, check_credential
 from draftcell.client.drafting import LARGEST_COUNT, Chain, DraftingPace, NoDrafting
 from draftcell.client.errors import DeniedError
 from draftcell.client.links import REDIAL_S, Links, ServerLink
 from draftcell.client.places import Place, Places, Storage
 from draftcell.client.quoting import Quoter
+from draftcell.client.saved import Saved
 from draftcell.client.session import Listener, PhoneSession, checked_request
 from draftcell.client.tree import Tree
 from draftcell.client.vouching import Voucher
@@ -129,7 +132,6 @@ class Phone:
     def forget(self, kept: Kept) -> None:
         """Drop what it has of sessions that are over, and that the cell has erased or may have expired."""
         now, latest, drafter = self._clock.time(), self._latest, self._drafter
-        self._places.forget(kept.erasures)
         earlier = self.quoter.earlier
         self.quoter.earlier = [each for each in earlier if kept.spares(each.erasures, now - each.at, each.marks)]
         if latest and latest.over and not kept.spares(latest.erasures, now - latest.advanced_at, latest.marks):
@@ -150,13 +152,22 @@ class Phone:
         drafting = self._drafting if fits and not isinstance(self._drafter, NoDrafter) else self._no_drafting
         return self._begin(PhoneSession(self._clock, self.links, drafting, *asking, request, listener, wording))
 
-    def resume(self, session: bytes, cell: int, listener: Listener) -> PhoneSession:
-        """Read a session that the cell of that number admitted, from its start. With no prompt, nothing is drafted."""
+    def resume(self, saved: Saved, listener: Listener, all_shown: bool = False) -> PhoneSession:
+        """Read a saved reply from its start. With no prompt, nothing is drafted."""
         self._check_free()
-        place = Place(session=session, cell=cell, served_on=self._clock.date())
-        asking = self.quoter, self.cell, self._next_ticket, self._voucher(False), self._places, place
-        resumed = PhoneSession(self._clock, self.links, self._no_drafting, *asking, UNKNOWN, listener, known_id=session)
-        return self._begin(resumed)
+        place = Place(saved.key, session=saved.session, cell=saved.cell, served_on=self._clock.date(), closed=False)
+        place.length, place.text_hash, place.sure = saved.length, saved.text_hash, all_shown
+        place.shown, place.terms = saved.length > 0, self._places.terms_of(saved.key)
+        if saved.cell == self.cell:
+            self.links.begin_with(saved.primary)
+        if saved.guess_s:
+            self.links.recall_speed(saved.guess_s)
+        voucher = self._voucher(all_shown and not saved.length)
+        asking = self.quoter, self.cell, self._next_ticket, voucher, self._places, place
+        request, wording = replace(UNKNOWN, stop=tuple(saved.stop)), Wording(*saved.wording) if saved.wording else None
+        return self._begin(
+            PhoneSession(self._clock, self.links, self._no_drafting, *asking, request, listener, wording, saved.session)
+        )
 
     def _check_free(self) -> None:
         if self.session is not None:
@@ -268,6 +279,10 @@ class Phone:
         self.links.send(encode(Enquire(self.enquiries, users)))
         return self.enquiries
 
+    def heard_kept(self, kept: Kept) -> None:
+        self._places.forget(kept.erasures)
+        self.told(kept)
+
     def prefixes(self) -> Prefixes | None:
         """The primary's named prefixes, or None while the phone is finding out. Call again soon."""
         if (prefixes := self.links.prefixes(self.quoter.prefixes) if self._in_touch() else None) is not None:
@@ -290,6 +305,8 @@ class Phone:
 
     def switched(self) -> None:
         self.denial = None
+        if (primary := self.links.primary) is not None and primary.status is not None:
+            self._places.served_by(primary.status.fleet)
         self.quoter.prefixes = self.links.prefixes(self.quoter.prefixes) or self.quoter.prefixes
         if session := self.session:
             session.switched()

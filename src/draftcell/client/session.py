@@ -2,19 +2,24 @@
 
 from array import array
 from collections.abc import Callable
+from functools import partial
 from math import inf
 
 import msgspec
 
+from draftcell.client import stored_places
 from draftcell.client.drafting import LARGEST_COUNT, Drafting
 from draftcell.client.errors import ClientError, ContradictionError, OtherModelError, RequestError, UnavailableError
 from draftcell.client.links import TICK_S, Links
-from draftcell.client.places import LONGEST_RETENTION_S, Place, Places
+from draftcell.client.places import Place, Places, can_check
 from draftcell.client.quoting import Quoter
+from draftcell.client.saved import Saved
+from draftcell.client.stored_places import LONGEST_RETENTION_S, StoredPlaces
 from draftcell.client.vouching import Voucher
 from draftcell.ports import Clock, Timer
 from draftcell.protocol import limits
 from draftcell.protocol.phone import (
+    ERASED,
     IN_DOUBT,
     LONG_SILENT,
     MISSING_TEXT,
@@ -23,6 +28,7 @@ from draftcell.protocol.phone import (
     Alive,
     Answer,
     Doubted,
+    Error,
     Finish,
     Leave,
     Mark,
@@ -46,6 +52,7 @@ ANSWER_WITHIN_S = 3.0
 ANNOUNCED_BYTES = 2000  # a sign of life goes ahead of a longer ask, so that it can be given a share
 MOST_DOUBLINGS = 3
 LEAST_RETRY_S = 0.05
+NOT_REPEATED = "the first reply's cell does not answer, and this one may give another; ask with a new seed"
 
 
 class Listener:
@@ -113,6 +120,7 @@ class PhoneSession:
         self.id = known_id  # otherwise known once admitted
         self.admitted = False
         self.refused_id = b""  # that it would have, as the latest refusal said
+        self._only_resumes = known_id is not None
         self._quotable = known_id is None and request.key is None  # or the cell's blocks may not be the request's
         self.erasures: tuple[bytes, ...] = ()  # of this phone, that came before the session
         self.marks: tuple[Mark, ...] = ()  # of its user, if it has one, when it was admitted
@@ -142,14 +150,26 @@ class PhoneSession:
         self._skipped: int | None = None  # a handover's ticket, whose admission came before the id was known
         self._proof_failed = False  # the cell could not match what an earlier ask showed
         self._first: Place | None = None  # of a reply that this one has yet to repeat
+        self._was_closed = False  # its place, before this session opened it
+        self._for_user = request.user is not None
+        self._reading = False  # the device's disk, before it asks
         voucher.go_on_from(place.terms)
         if self._resumed is not None and not place.shown and clock.date() > place.served_on + LONGEST_RETENTION_S:
             place.session = None
 
     @property
-    def saved_in(self) -> int:
-        """The cell that last admitted it."""
-        return self._place.cell
+    def saved(self) -> Saved | None:
+        """None until its id is known."""
+        place, shown, links = self._first or self._place, self.shown, self._links
+        if self.id is None:
+            return None
+        length, text_hash = place.length, place.text_hash
+        if shown or self._proof_failed:
+            length, text_hash = len(shown), hash_of(array("I", shown))
+        wording = msgspec.structs.astuple(self._wording.of_any_engine()) if self._wording else ()
+        way = links.last_primary_url, 0.0 if links.guess_s == inf else links.guess_s
+        session = place.session or self.id
+        return Saved(session, place.cell, self.request.stop, length, text_hash, wording, place.key, *way)
 
     @property
     def withheld(self) -> bool:
@@ -176,15 +196,34 @@ class PhoneSession:
     def greeted(self) -> None:
         """The rider is known. An app that has restarted in mid-reply need not wait out each server that is paused."""
         if self._links.guess_s == inf:
-            self._links.recall_speed(self._places.guess_s(self._place))
+            self._places.read(self._place, self._recall_speed)
+
+    def _recall_speed(self, disk: StoredPlaces) -> None:
+        if (guess_s := stored_places.guess_s(disk, self._place.key)) is not None:
+            self._links.recall_speed(guess_s)
 
     def switched(self) -> None:
-        self._places.recall(self._place)
         if self.id is not None or self._retry is None:
+            self._recall_and_ask()
+
+    def _recall_and_ask(self) -> None:
+        """Until it is admitted, another run of the app may have had more of the reply than this one knows."""
+        if self.id is not None:
             self._ask()
+        elif not self._reading:
+            self._reading = True
+            self._places.read(self._place, partial(self._recalled, self._place))
+
+    def _recalled(self, place: Place, disk: StoredPlaces) -> None:
+        self._reading = False
+        if self.over:
+            return
+        if self.id is None and self._links.primary is not None:
+            self._places.recall(place, disk)
+        self._ask()
 
     def tick(self, now: float) -> None:
-        if self._links.primary is None or self._retry is not None:
+        if self._links.primary is None or self._retry is not None or self._reading:
             return
         if self._answer_by is not None:
             if now > self._answer_by:
@@ -226,10 +265,11 @@ class PhoneSession:
             self._refuse(message)
         elif isinstance(message, OtherModel):
             self.end(OtherModelError(message.message, message.wording, self._links.to_ask(message.servers)))
-        elif message.code == "unknown_session" and self.id is None and self._resumed is not None:
-            self._start_over(expired=True)
-            self._ask()
-        elif self._proving:
+        elif message.code == "unknown_session":
+            self._gone(message)
+        elif self._only_resumes and self._proving and message.code == "text_differs":
+            self.end(ContradictionError("the cell's reply is not the one that was saved"))
+        elif self._proving and not self._only_resumes:
             self._give_up_proof()
         elif message.code != MISSING_TEXT:
             self.end(RequestError(message.code, message.message))
@@ -237,13 +277,25 @@ class PhoneSession:
             self._misses += 1
             self._ask()
 
+    def _gone(self, error: Error) -> None:
+        """The reply has expired or been erased. A request that was only repeated begins anew."""
+        repeated = self.id is None and self._resumed is not None
+        if error.message == ERASED and not self._for_user:
+            self._places.forget_up_to(self._place)
+        self._places.drop(self._place)
+        if repeated:
+            self.ticket = self._next_ticket()
+            self._recall_and_ask()
+        else:
+            self.end(RequestError(error.code, error.message))
+
     def end(self, error: ClientError | None) -> None:
         self.stop()
         self._listener.ended(error)
 
     def stop(self) -> None:
-        if not self.over and self._note_shown():
-            self._place.sure = True
+        if not self.over and self.admitted and self._place.session is not None:
+            self._close_place()
         self.over = True
         self._cancel_retry()
         self.draft.stop()
@@ -254,6 +306,18 @@ class PhoneSession:
         self._listener = Listener()
         self.draft.grew = self._listener.drafted
 
+    def _open_place(self) -> None:
+        self._was_closed = self._place.closed
+        self._places.open(self._place)
+
+    def _close_place(self) -> None:
+        """A session's first ack brings all that is saved, and so all that any run has been shown."""
+        if self._note_shown():
+            self._place.sure = self._place.closed = True
+        elif not self.tokens:
+            self._place.closed = self._was_closed
+        self._places.store(self._place)
+
     def _note_shown(self) -> bool:
         """Put the text that the app has in the reply's place. False if an earlier ask gave it more."""
         place, shown = self._place, self.shown
@@ -261,7 +325,6 @@ class PhoneSession:
             return False
         place.length, place.text_hash = len(shown), hash_of(array("I", shown))
         place.guess_s = self._links.guess_s
-        self._places.store(place)
         return True
 
     @property
@@ -272,7 +335,7 @@ class PhoneSession:
         the session, its first ack leaves a gap, and the phone resumes from the start.
         """
         remembered = self._place.session is not None and self._place.length > 0
-        return remembered and self.id is None and not self._proof_failed
+        return remembered and not self.admitted and not self._proof_failed
 
     @property
     def _resumed(self) -> bytes | None:
@@ -286,24 +349,26 @@ class PhoneSession:
         self._proof_failed, self._place.sure, self.ticket = True, False, self._next_ticket()
         self._ask()
 
-    def _start_over(self, expired: bool) -> None:
+    def _start_over(self) -> None:
         """The app did ask, so it may. But a first reply that may still exist stays the request's, until this one has
         repeated it. Another text is neither shown, nor carried to a cell where it could replace the first.
         """
         place, self.ticket = self._place, self._next_ticket()
-        if place.length and not expired:
+        if place.length or not place.closed:
             self._first, self._place = place, Place()
         else:
-            place.session, place.length = None, 0
-            self._places.store(place)
+            place.clear()
 
     def _may_repeat(self, first: Place, finish: Finish) -> bool:
+        if not can_check(first, self._place.engine):
+            return False
         if len(self.tokens) < first.length:
             return not finish
         if same := hash_of(array("I", self.tokens[: first.length])) == first.text_hash:
             first.session, first.cell, first.served_on = self.id, self._cell, self._clock.date()
-            first.erasures = self.erasures
+            first.erasures, first.engine = self.erasures, self._place.engine
             self._first, self._place = None, first
+            self._open_place()
         return same
 
     def _ask(self, repeats: int = 0) -> None:
@@ -323,10 +388,11 @@ class PhoneSession:
                 position, text_hash = self._place.length, self._place.text_hash
             from_cell = None if self._place.cell == self._cell else self._place.cell
             place = resumed, position, waited_ms, from_cell, text_hash
-            wording = None if self.tokens else self._wording  # the first token settles a reply's model
+            begun = self.tokens or (self._only_resumes and self._place.length)
+            wording = None if begun else self._wording  # the first token settles a reply's model
             there = self._vouch_to(*self._doubt_there) if self._doubt_there else 0
             resume = Resume(self.ticket, *place, vouch=vouch, wording=wording, vouch_there=there)
-            resume.trial, resume.room = self._proving, self._place.room * (position > 0)
+            resume.trial, resume.room = self._proving and not self._only_resumes, self._place.room * (position > 0)
             resume.admitted = self.id is not None and not resume.owed(self._cell)
             data = encode_resume(resume)
         upload_s = len(data) / limits.SLOWEST_UPLINK_BYTES_S
@@ -363,6 +429,7 @@ class PhoneSession:
         self._place.cell = self._cell  # whichever server says so, this cell has saved the session
         self._place.served_on, self._doubt_there = self._clock.date(), None
         self._place.room = admit.room if isinstance(admit, NamingAdmit) and admit.room else self._place.room
+        self._place.engine = admit.engine if isinstance(admit, NamingAdmit) else 0
         if by_primary:
             self._answer_by = None
             self._cancel_retry()
@@ -373,12 +440,14 @@ class PhoneSession:
             if isinstance(admit, NamingAdmit):
                 self.erasures, self.cached = admit.erasures, admit.cached
                 self.marks = () if self.request.user is None else ((self.request.user, admit.mark),)
+                self._for_user = self._for_user or bool(admit.mark)
             self._place.erasures = self.erasures
+            self._open_place()
             if self._quotable:
                 now = self._clock.time()
                 self._quoter.remember(admit.session, self.request, self.tokens, self.erasures, now, self.marks)
             self._listener.admitted()
-        if moved and self._place.length:
+        elif moved:
             self._places.store(self._place)
 
     def _take(self, ack: Ack, by_primary: bool) -> None:
@@ -400,13 +469,12 @@ class PhoneSession:
         if new:
             self._place.shown, self._place.served_on = True, self._clock.date()
         if self._first is not None and not self._may_repeat(self._first, ack.finish):
-            self._contradicted(
-                "the first reply's cell does not answer, and this one gives another; ask with a new seed"
-            )
+            self._contradicted(NOT_REPEATED)
             return
         if new and not self._place.length:  # in case the app is killed in mid-reply
             self._place.sure = False
             self._note_shown()
+            self._places.store(self._place)
         if ack.finish:
             self.draft.count(new)
             self._complete(ack)
@@ -429,23 +497,23 @@ class PhoneSession:
         if self.id is not None and self._asks > 0:
             self._ask()  # the admission of another ask has overtaken this, as from the last primary
             return
-        if self._proving and refusal.reason == IN_DOUBT:
+        if self._proving and self.id is None and refusal.reason == IN_DOUBT:
             self._give_up_proof()
             return
         retry_s = max(refusal.retry_ms / 1000, LEAST_RETRY_S)
         self._cancel_retry()
         self._links.flowing = True  # it has nothing better to do than open its spare links
-        self._retry = self._clock.call_at(self._clock.time() + retry_s, self._ask)
+        self._retry = self._clock.call_at(self._clock.time() + retry_s, self._recall_and_ask)
         self._listener.refused(refusal.reason, retry_s)
 
     def _wait(self, wait: Wait) -> None:
-        if wait.reason == LONG_SILENT and self.id is None and self._place.length:
-            self._start_over(expired=False)
+        if wait.reason == LONG_SILENT and self.id is None and self._resumed is not None:
+            self._start_over()
             self._ask()
         elif isinstance(wait, Doubted) and wait.term != self._doubt_there:
             self._doubt_there = wait.term
             self._ask()
-        elif self._proving and wait.reason == IN_DOUBT:
+        elif self._proving and self.id is None and wait.reason == IN_DOUBT:
             self._give_up_proof()
         elif self._answer_by is None:
             self._ask()

@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from draftcell.protocol import limits
-from draftcell.protocol.wording import Wording
+from draftcell.protocol.wording import Wording, checksum
 
 VERSION = 1
 SESSION_ID_BYTES = 12
@@ -321,6 +321,7 @@ class Status(PhoneMessage, tag=16):
     notice: str = ""  # the version of the cell's, if it has one
     prefixes: int | None = None  # their version. It is needed only if `relayed`, as that link's own are the standby's.
     spares_ms: int = 0  # a phone that is being served should open its spares when this link is so old, if not 0
+    fleet: Count = 0  # if it is serving. A phone keeps what it remembers of each fleet apart.
 
 
 class Admit(PhoneMessage, tag=17):
@@ -329,12 +330,13 @@ class Admit(PhoneMessage, tag=17):
 
 
 class NamingAdmit(Admit, tag=17):
-    """Sent only to a phone that has ever been erased, for a request that has a circle, or if there is a cache."""
+    """Sent if any of these fields is in use."""
 
     erasures: tuple[bytes, ...] = ()  # the ids of those that were known when the session was made, and so spare it
     cached: int = 0  # tokens of the prompt that were not prefilled for this request
     room: Count = 0  # the most tokens that the session can take of a cache
     mark: bytes = b""  # of the request's user, if it has one
+    engine: Count = 0  # the session's `Wording.engine`, if that engine is known to repeat its replies exactly
 
 
 class Ack(PhoneMessage, tag=18):
@@ -452,6 +454,7 @@ class Kept(PhoneMessage, tag=26):
 MISSING_TEXT = "missing_text"  # an error's code, after which the same request may be sent with less left out
 OTHER_MODEL = "other_model"  # an error's code
 ERASED_SINCE = "erased"  # an error's code, for `Circle.erasures`
+ERASED = "an operator has erased this phone's sessions"  # the message of an "unknown_session" in mid-reply
 IN_DOUBT = "a server that may hold more of this reply is away; wait, or make a new request"
 # A wait's reason, after which a request that was only repeated may start over.
 LONG_SILENT = "the reply's cell does not answer, and has not served it for longer than replies are kept"
@@ -497,10 +500,12 @@ def encode_resume(resume: Resume) -> bytes:
 
 
 def encode_status(status: Status) -> bytes:
-    if status.spares_ms:
+    if status.fleet:
         return encode(status)
-    if status.relayed and status.prefixes is not None:
+    if status.spares_ms:
         return encode((Status.__struct_config__.tag, *msgspec.structs.astuple(status)[:-1]))
+    if status.relayed and status.prefixes is not None:
+        return encode((Status.__struct_config__.tag, *msgspec.structs.astuple(status)[:-2]))
     return encode(_fields(status))
 
 
@@ -508,7 +513,7 @@ def _fields(message: Vouching | Status) -> tuple[object, ...]:
     """With the tag, and without the last fields while they are empty."""
     fields = message.__struct_config__.tag, *msgspec.structs.astuple(message)
     if isinstance(message, Status):
-        fields = fields[:-2] if message.notice else fields[:-3]
+        fields = fields[:-3] if message.notice else fields[:-4]
         return fields if fields[-1] else fields[:-1]
     while len(fields) > 1 + message.__struct_fields__.index("vouch") and not fields[-1]:
         fields = fields[:-1]
@@ -538,6 +543,11 @@ def session_id(phone: str, request: Request, generation: int = 0) -> bytes:
 def sealing_key(fleet: str, phone: str, erasures: tuple[bytes, ...]) -> bytes:
     """For `Kept`. The fleet's id is random, the same at every server, and shown to no phone."""
     return hashlib.sha256(encode((fleet, phone, sorted(erasures)))).digest()[:16]
+
+
+def fleet_number(fleet: str) -> int:
+    """For `Status`. The fleet's id cannot be worked out from it."""
+    return checksum(hashlib.sha256(fleet.encode()).hexdigest())
 
 
 def handed_ticket(ticket: int, session: bytes) -> int:

@@ -2,7 +2,7 @@ import { startDrafter } from "../drafters/published.js";
 import { PhoneError } from "../error.js";
 import { demand, isAddress, seedsOf } from "../limits.js";
 import { Phone } from "../phone.js";
-import { isSessionId } from "../places.js";
+import { isSessionId } from "../stored-places.js";
 import { isCount } from "../wire.js";
 import { Blocks } from "./blocks.js";
 import { ChatReply } from "./reply.js";
@@ -110,19 +110,24 @@ class Client {
   }
 
   chat(chat) {
+    return this.#chat(chat, false);
+  }
+
+  /** It `isNew` if this client has just drawn its seed. */
+  #chat(chat, isNew) {
     if (this.#lacksText)
       throw new PhoneError("unavailable", "this station's chat template has not come, so await a move");
-    const first = this.#ask(chat);
+    const first = this.#ask(chat, isNew);
     // The app may change its own objects before the chat is written again.
     const { signal, seed, ...rest } = chat;
     const kept = { ...JSON.parse(JSON.stringify(rest)), seed };
-    return new ChatReply(first, signal, { learn: (other) => this.#learn(other), ask: () => this.#ask(kept) });
+    return new ChatReply(first, signal, { learn: (other) => this.#learn(other), ask: () => this.#ask(kept, isNew) });
   }
 
   /** That many replies to the chat. A phone has one seat, so taking the next cancels one that is unfinished. */
   *choices(chat, n) {
     for (const seed of seedsOf(chat, n)) {
-      const reply = this.chat({ ...chat, seed });
+      const reply = this.#chat({ ...chat, seed }, chat.seed === undefined);
       try {
         yield reply;
       } finally {
@@ -195,10 +200,14 @@ class Client {
     return this.#fitsStation && this.#modelAt.hashOf(TEXT) !== this.#textFrom.hashOf(TEXT);
   }
 
-  #ask(chat) {
+  #ask(chat, isNew) {
     const { request, ...how } = requestOf(chat, this.#text, this.#blocks);
     const { wording, tokenizer } = this.#textFrom;
-    return { reply: this.#phone.ask(request, { wording, tokenizer }), ...this.#ownText(), how: { ...how, wording } };
+    return {
+      reply: this.#phone.ask(request, { isNew, wording, tokenizer }),
+      ...this.#ownText(),
+      how: { ...how, wording },
+    };
   }
 
   /** A reply saves the `spelling`, by which a later page can read its tokens. */

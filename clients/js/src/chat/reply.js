@@ -59,7 +59,7 @@ export class ChatReply extends EventTarget {
     return { role: "assistant", content, calls, ...(reasoning && { reasoning }) };
   }
 
-  /** "end", "calls", "length", "stop" or "cancelled"; null while the reply runs, and after an error. */
+  /** "end", "calls", "length", "stop" or "cancelled"; null while the reply runs, and after an error other than `closed`. */
   get finish() {
     return this.#finish;
   }
@@ -186,6 +186,7 @@ export class ChatReply extends EventTarget {
       this.#finish = this.#read.stopped ? "stop" : this.#end(finish);
     } catch (error) {
       this.#error = error;
+      if (error?.code === "closed") this.#finish = "cancelled";
     }
     signal?.removeEventListener("abort", cancel);
     this.#changed();
