@@ -83,9 +83,7 @@ def test_the_service_is_called_and_read_in_openais_format(tmp_path):
 @pytest.mark.parametrize(
     ("status", "body", "outcome"),
     [
-        (400, "", ModerationOutcome.UNREADABLE),
-        (413, "", ModerationOutcome.UNREADABLE),
-        *[(status, "", ModerationOutcome.DOWN) for status in (302, 401, 429, 500)],
+        *[(status, "", ModerationOutcome.DOWN) for status in (302, 400, 401, 413, 429, 500)],
         *[
             (200, body, ModerationOutcome.DOWN)
             for body in ("", "{}", '{"results": []}', '{"results": [{}]}', "[" * 70_000)

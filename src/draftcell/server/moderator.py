@@ -2,9 +2,11 @@
 
 import asyncio
 import ssl
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from http import HTTPStatus
+from math import inf
 from pathlib import Path
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
@@ -20,8 +22,13 @@ from draftcell.textfile import read_text
 
 MOST_BYTES = 64 << 10
 MOST_CATEGORIES = 16
-# A phone can cause these by what it sends, so they must not count as an outage, which may let a request through.
-ABOUT_THE_TEXT = HTTPStatus.BAD_REQUEST, HTTPStatus.REQUEST_ENTITY_TOO_LARGE, HTTPStatus.UNPROCESSABLE_ENTITY
+HARMLESS = "When is the next train?"
+MANY_FAILURES = 3  # in a row. Fewer cost only their own requests.
+TRIALS_APART = 1 / 8  # of the timeout, so that a request which waits for one still has time for its own call
+LOOK_AGAIN_S = 5.0
+REJECTIONS = HTTPStatus.BAD_REQUEST, HTTPStatus.REQUEST_ENTITY_TOO_LARGE, HTTPStatus.UNPROCESSABLE_ENTITY
+
+T = TypeVar("T")
 
 
 class _Result(msgspec.Struct):
@@ -50,66 +57,154 @@ def credentials_of(settings: ModerationSettings) -> _Credentials:
     return _Credentials(settings, headers, client_context(TlsSettings(ca=settings.ca)))
 
 
+class _RejectedError(UserError):
+    """The service is up, and will not take the call. The cause may be the text, or the settings."""
+
+
+FAILURES = aiohttp.ClientError, OSError, ValueError, RecursionError, UserError
+
+
 class HttpModerator:
-    """Owns one process's connections to the service, which it keeps open between calls."""
+    """Owns one process's connections to the service, which it keeps open between calls, and its view of its health.
+
+    A harmless text tells a faulty service from a faulty request. While the service keeps failing, requests share one
+    such trial at a time, and make their own calls only once it has passed.
+    """
 
     def __init__(self, name: str, fleet: Callable[[], Fleet]) -> None:
         self._name = name
         self._fleet = fleet
-        self._http: aiohttp.ClientSession | None = None
+        self._sessions: dict[bool, aiohttp.ClientSession] = {}  # by whether each call gets a new connection
         self._credentials: _Credentials | None = None
-        self._calls: set[asyncio.Task[None]] = set()
+        self._read_at = -inf
+        self._reading = asyncio.Lock()
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._trial: asyncio.Task[Exception | None] | None = None
+        self._tried_at = -inf
+        self._watch: asyncio.Task[None] | None = None
         self._problem = ""  # with the latest call
+        self._failures = 0  # in a row
 
     def screen(self, settings: ModerationSettings, text: str, done: Callable[[ModerationFinding], object]) -> None:
-        call = asyncio.create_task(self._screen(settings, text, done))
-        self._calls.add(call)
-        call.add_done_callback(self._calls.discard)
+        self._start(self._screen(settings, text, done))
 
     def concerns(self) -> Iterator[Concern]:
-        rules = self._fleet().rules
-        if self._problem and rules is not None and rules.moderation is not None:
-            fate = "let through unchecked" if rules.moderation.when_down == "allow" else "refused"
+        if self._problem and (settings := self._settings()):
+            fate = "let through unchecked" if settings.when_down == "allow" else "refused"
             yield Concern("moderation", f"new requests are {fate}, since {self._problem}")
 
     async def close(self) -> None:
-        for call in self._calls:
-            call.cancel()
-        if self._http is not None:
-            await self._http.close()
+        for task in self._tasks:
+            task.cancel()
+        for session in self._sessions.values():
+            await session.close()
+
+    def _settings(self) -> ModerationSettings | None:
+        rules = self._fleet().rules
+        return rules.moderation if rules else None
+
+    def _start(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
 
     async def _screen(
         self, settings: ModerationSettings, text: str, done: Callable[[ModerationFinding], object]
     ) -> None:
-        problem = ""
-        try:
-            async with asyncio.timeout(settings.timeout_s):
-                finding = await self._post(settings, text)
-        except (aiohttp.ClientError, OSError, ValueError, RecursionError, UserError) as error:
-            finding, self._credentials = ModerationFinding(ModerationOutcome.DOWN), None
-            problem = f"the moderation service fails: {str(error) or 'no answer in time'}"
-        if bool(problem) != bool(self._problem):
-            logger.warning("%s: %s", self._name, problem or "the moderation service answers again")
-        self._problem = problem
+        finding = ModerationFinding(ModerationOutcome.DOWN)
+        deadline = asyncio.get_running_loop().time() + settings.timeout_s
+        if self._failures < MANY_FAILURES or await self._tried(settings, deadline) is None:
+            try:
+                async with asyncio.timeout_at(deadline):
+                    finding = await self._post(settings, text)
+                self._note(None)
+            except _RejectedError as error:
+                # A phone can cause this by what it sends, and an outage may let its request through.
+                if not isinstance(await self._tried(settings, deadline), _RejectedError):
+                    logger.warning("%s: the moderation service rejects a text: %s", self._name, error)
+                    finding = ModerationFinding(ModerationOutcome.UNREADABLE)
+            except FAILURES as error:
+                self._note(error)
         done(finding)
 
+    async def _tried(self, settings: ModerationSettings, deadline: float | None = None) -> Exception | None:
+        """How the trial that is under way fails, or else the next one. None if it passes."""
+        if self._trial is None or self._trial.done():
+            self._trial = self._start(self._try(settings))
+        try:
+            async with asyncio.timeout_at(deadline):
+                return await asyncio.shield(self._trial)
+        except TimeoutError as error:
+            return error
+
+    async def _try(self, settings: ModerationSettings) -> Exception | None:
+        loop = asyncio.get_running_loop()
+        await asyncio.sleep(self._tried_at + TRIALS_APART * settings.timeout_s - loop.time())
+        self._tried_at, failure = loop.time(), None
+        try:
+            async with asyncio.timeout(settings.timeout_s):
+                await self._post(settings, HARMLESS)
+        except FAILURES as error:
+            failure = error
+        self._note(failure)
+        return failure
+
+    def _note(self, failure: Exception | None) -> None:
+        problem = f"the moderation service fails: {str(failure) or 'no answer in time'}" if failure else ""
+        if bool(problem) != bool(self._problem):
+            logger.warning("%s: %s", self._name, problem or "the moderation service answers again")
+        self._problem, self._failures = problem, self._failures + 1 if failure else 0
+        if problem and (self._watch is None or self._watch.done()):
+            self._watch = self._start(self._watch_for_repair())
+
+    async def _watch_for_repair(self) -> None:
+        """No rider may come to show it, as on a server that has handed its cells over."""
+        while self._problem:
+            await asyncio.sleep(LOOK_AGAIN_S)
+            if (settings := self._settings()) is None:
+                self._problem, self._failures = "", 0
+            elif self._problem:
+                await self._tried(settings)
+
+    async def _current_credentials(self, settings: ModerationSettings) -> _Credentials:
+        """Read again after each reload, and now and then while calls fail, so a new key needs no restart.
+
+        Never for each call, since building a TLS context takes tens of milliseconds of CPU.
+        """
+        async with self._reading:
+            now, known = asyncio.get_running_loop().time(), self._credentials
+            suspect = self._failures > 0 and now > self._read_at + LOOK_AGAIN_S
+            if known is None or known.settings is not settings or suspect:
+                known = self._credentials = await asyncio.to_thread(credentials_of, settings)
+                self._read_at = now
+            return known
+
     async def _post(self, settings: ModerationSettings, text: str) -> ModerationFinding:
-        """The key is read again after each reload and each failure, so a new one needs no restart."""
-        credentials = self._credentials
-        if credentials is None or credentials.settings is not settings:
-            credentials = self._credentials = await asyncio.to_thread(credentials_of, settings)
-        if self._http is None:
-            self._http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, resolver=Resolver()))
-        body = {"input": text} if settings.model is None else {"input": text, "model": settings.model}
-        async with self._http.post(
-            settings.url, json=body, headers=credentials.headers, ssl=credentials.tls or True, allow_redirects=False
-        ) as response:
-            if response.status in ABOUT_THE_TEXT:
-                logger.warning("%s: the moderation service rejects a text with status %d", self._name, response.status)
-                return ModerationFinding(ModerationOutcome.UNREADABLE)
-            if response.status != HTTPStatus.OK:
-                raise UserError(f"it answers with status {response.status}")
-            return _finding_in(await _body_of(response))
+        """A healthy service may have just closed an idle connection, so a lost one is no failure until a new one is."""
+        credentials = await self._current_credentials(settings)
+        try:
+            return await _call(self._session(fresh=False), credentials, text)
+        except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError, aiohttp.ClientConnectionResetError):
+            return await _call(self._session(fresh=True), credentials, text)
+
+    def _session(self, fresh: bool) -> aiohttp.ClientSession:
+        if fresh not in self._sessions:
+            connector = aiohttp.TCPConnector(limit=0, resolver=Resolver(), force_close=fresh)
+            self._sessions[fresh] = aiohttp.ClientSession(connector=connector)
+        return self._sessions[fresh]
+
+
+async def _call(http: aiohttp.ClientSession, credentials: _Credentials, text: str) -> ModerationFinding:
+    settings = credentials.settings
+    body = {"input": text} if settings.model is None else {"input": text, "model": settings.model}
+    async with http.post(
+        settings.url, json=body, headers=credentials.headers, ssl=credentials.tls or True, allow_redirects=False
+    ) as response:
+        if response.status != HTTPStatus.OK:
+            kind = _RejectedError if response.status in REJECTIONS else UserError
+            raise kind(f"it answers with status {response.status}")
+        return _finding_in(await _body_of(response))
 
 
 async def _body_of(response: aiohttp.ClientResponse) -> bytes:
