@@ -27,7 +27,8 @@ class Paged:
     running = True
 
     def __init__(self, start, block_tokens):
-        self.loaded = Loaded("hashes", "test", VOCABULARY, start.context_tokens, 8192 // block_tokens, block_tokens)
+        sizes = VOCABULARY, start.context_tokens, 8192 // block_tokens, block_tokens
+        self.loaded = Loaded("hashes", "test", "config", *sizes)
         self.computed = 0
         self._start, self._slots = start, {}
 

@@ -141,9 +141,9 @@ class Child:
             return
         self._pipe.close()
         group, until = self._keeper.pid, time.monotonic() + END_WITHIN_S
+        strays = workers.kill_marked(self._mark)
         with suppress(ProcessLookupError, PermissionError):
             os.killpg(group, signal.SIGKILL)
-        strays = workers.kill_marked(self._mark)
         while (self._process.poll() is None or _runs(group, strays)) and time.monotonic() < until:
             time.sleep(STEP_S / 10)
         self._keeper.communicate()

@@ -1,8 +1,6 @@
 """Finds a model's files. The hub is asked only for what the cache lacks, so a restart needs no outside service."""
 
 import json
-from concurrent.futures import ThreadPoolExecutor
-from hashlib import file_digest, sha256
 from pathlib import Path
 from typing import Any
 from zipfile import is_zipfile
@@ -65,21 +63,19 @@ class ModelFiles:
             weights.data = weights.data.clone()
         return network
 
-    def fetch_weights(self) -> str:
-        """Puts the weights in the folder, for another program to load. Returns a digest of their files."""
-        if self._repository and not self._weight_files():
+    def fetch_weights(self) -> None:
+        """Puts the weights in the folder, for another program to load."""
+        if self._repository and not self.weight_files():
             snapshot_download(self._repository, revision=self.folder.name, allow_patterns=_WEIGHTS)
         self.check_weights()
-        with ThreadPoolExecutor() as threads:
-            return sha256("".join(threads.map(_digest, self._weight_files())).encode()).hexdigest()
 
     def check_weights(self) -> None:
-        if not (paths := self._weight_files()):
+        if not (paths := self.weight_files()):
             raise UserError(f"{self.folder}: some of the model's weights are missing")
         for path in paths:
             _check_weights(path)
 
-    def _weight_files(self) -> list[Path]:
+    def weight_files(self) -> list[Path]:
         """The first whole set of them, if there is one."""
         indexes = (json.loads(path.read_text("utf-8")) for path in self.folder.glob("*.index.json"))
         sets = [{self.folder / "model.safetensors"}, {self.folder / "pytorch_model.bin"}]
@@ -94,11 +90,6 @@ class ModelFiles:
             if not self._repository:
                 raise
         return loader.from_pretrained(self._repository, revision=self.folder.name, **options)
-
-
-def _digest(path: Path) -> str:
-    with path.open("rb") as file:
-        return file_digest(file, "sha256").hexdigest()
 
 
 def _check_text(path: Path) -> None:

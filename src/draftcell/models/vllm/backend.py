@@ -26,6 +26,7 @@ from draftcell.models.vllm.drift import TEXT_TOKENS, drift
 from draftcell.models.vllm.messages import LOGIT_TYPE, TOKEN_TYPE, PassRow, Scores, StartVllm
 from draftcell.models.vllm.plan import Check, PassPlan, passes
 from draftcell.models.vllm.process import VllmProcess, vllm_program
+from draftcell.models.vllm.weights import Weights
 from draftcell.protocol.limits import MAX_DRAFT_TOKENS
 from draftcell.protocol.phone import Finish
 from draftcell.settings import ModelSettings
@@ -44,7 +45,7 @@ class VllmBackend:
         self.text = RealText(files)
         if (files.folder / "generation_config.json").exists():
             check_generation(files.name, GenerationConfig.from_pretrained(files.folder))
-        weights = files.fetch_weights()
+        self._weights = Weights(files)
         self.thread = ThreadPoolExecutor(1, "model")
         self.max_batch_tokens = settings.max_batch_tokens or max(BATCH_TOKENS, 2 * settings.max_batch)
         self._closed = Event()
@@ -59,7 +60,7 @@ class VllmBackend:
             pass_tokens=2 * max(self.max_batch_tokens, settings.max_batch, MAX_DRAFT_TOKENS),
             cache_mb=settings.cache_mb,
         )
-        self._process = despite_signals(partial(VllmProcess, self._program, self._start))
+        self._launch(self._start)
         self._loaded = loaded = self._process.loaded
         self._blocks = KvBlocks(loaded.blocks, loaded.block_tokens)
         if self._blocks.keys < LEAST_SEQUENCES:
@@ -72,7 +73,7 @@ class VllmBackend:
         # Two kinds of device round differently, which matters only if the replies are to be exact.
         device = f" on {loaded.device}" if settings.exact else ""
         self.fingerprint = (
-            f"weights {weights[:12]}, tokenizer {self.text.digest[:12]}, "
+            f"weights {self._weights.digest[:12]}, config {loaded.config[:12]}, tokenizer {self.text.digest[:12]}, "
             f"context {self.context_tokens}, {loaded.arithmetic}{device}"
         )
         log.info("loaded model %s in %s on %s", files.pinned_name, loaded.arithmetic, loaded.device)
@@ -89,11 +90,18 @@ class VllmBackend:
     def restart(self) -> None:
         self._process.close()
         log.warning("vLLM is starting again")
-        start = replace(self._start, blocks=self._loaded.blocks)
-        self._process = despite_signals(partial(VllmProcess, self._program, start))
+        self._launch(replace(self._start, blocks=self._loaded.blocks))
         if self._process.loaded != self._loaded:
             raise EngineError(f"vLLM has started again as another model: {self._process.loaded}")
         self._blocks = KvBlocks(self._loaded.blocks, self._loaded.block_tokens)
+
+    def _launch(self, start: StartVllm) -> None:
+        """The files are checked on both sides of the load, since vLLM does not say what it read."""
+        self._weights.check()
+        self._process = despite_signals(partial(VllmProcess, self._program, start))
+        if self._weights.written_since_check():
+            self._process.close()
+            raise EngineError("the model's weights were written to while vLLM loaded them")
 
     def run(self, chooser: Chooser, jobs: list[tuple[Job, Prompt]]) -> Verified:
         """After an `EngineError`, it must be restarted."""

@@ -9,27 +9,22 @@ import msgspec
 
 from draftcell.models.plugin.find import describe
 from draftcell.models.plugin.interfaces import EngineError
+from draftcell.models.vllm.config import check_config, config_digest
 from draftcell.models.vllm.cores import unbind
 from draftcell.models.vllm.messages import Loaded, StartVllm
+from draftcell.models.vllm.shared_memory import shared_files, unlink_own
 from draftcell.protocol.phone import encode
 
 TESTED_RELEASES = ("0.32.0",)
 WORKER = "draftcell.models.vllm.worker.Passes"
 CPU_BLOCK_TOKENS = 32  # vLLM's own 128 would waste most of a short text's blocks
-# The arguments that an operator may not give, each with what to do instead.
+# The arguments that the server sets itself, each with what an operator should do instead.
 REFUSED = {
     "model": "model.name names the model",
     "revision": "model.name takes NAME@REVISION",
     "max_model_len": "set model.context_tokens",
     "max_num_seqs": "set model.max_batch",
     "max_num_batched_tokens": "set model.max_batch_tokens",
-    "speculative_config": "drafts come from phones and from the server's guesses",
-    "pipeline_parallel_size": "use --tensor-parallel-size",
-    "data_parallel_size": "run a server for each replica",
-    "enable_lora": "merge the adapter into the model's weights",
-    "kv_transfer_config": "the server owns the cache",
-    "kv_offloading_size": "the server owns the cache",
-    "kv_sharing_fast_prefill": "drafts need the logits of a prompt's tokens",
     "worker_extension_cls": "the server has an extension of its own",
 }
 
@@ -103,12 +98,17 @@ def load(start: StartVllm) -> tuple[Any, Loaded]:
     from vllm.v1.kv_cache_interface import AttentionSpec
 
     config = engine_arguments(start, on_cpu).create_engine_config()
+    check_config(config)
+    shared_before = shared_files()
     core = EngineCore(config, Executor.get_class(config), log_stats=False)
+    # With a worker gone no pass can run, and the server watches only this process.
+    core.model_executor.register_failure_callback(lambda: os._exit(1))
     cache = core.scheduler.kv_cache_config
     specs = [group.kv_cache_spec for group in cache.kv_cache_groups]
     if len(specs) != 1 or not isinstance(specs[0], AttentionSpec) or not config.scheduler_config.enable_chunked_prefill:
         raise EngineError("only a model whose layers all have causal attention can take back a wrong draft")
     core.model_executor.collective_rpc("take_over")
+    unlink_own(shared_files() - shared_before)
     if on_cpu and config.parallel_config.tensor_parallel_size == 1:  # so this thread is the one that runs the model
         bind()
 
@@ -123,6 +123,7 @@ def load(start: StartVllm) -> tuple[Any, Loaded]:
     loaded = Loaded(
         arithmetic=f"vLLM {release} {str(model.dtype).removeprefix('torch.')}{changed}",
         device=f"{config.parallel_config.tensor_parallel_size} x {device}",
+        config=config_digest(config),
         vocabulary=model.get_vocab_size(),
         context_tokens=model.max_model_len,
         blocks=cache.num_blocks,

@@ -24,6 +24,7 @@ class Loaded(Struct, frozen=True):
 
     arithmetic: str  # the release, number types and settings by which it computes
     device: str
+    config: str  # a digest of the model's config, as vLLM has built it from the files and the arguments
     vocabulary: int
     context_tokens: int
     blocks: int  # of the KV cache. vLLM keeps block 0 for padding.

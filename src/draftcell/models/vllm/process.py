@@ -33,7 +33,7 @@ USUAL = {
     "VLLM_HOST_IP": "127.0.0.1",  # or torch's process group would listen on the network
     "GLOO_SOCKET_IFNAME": "lo",
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",  # a CPU reads the weights more quickly from huge pages
-    "PYTHONWARNINGS": "ignore::FutureWarning",
+    "PYTHONWARNINGS": "ignore::FutureWarning,ignore:resource_tracker",  # which finds its files already unlinked
 }
 
 _decode_loaded = msgspec.msgpack.Decoder(Loaded | str).decode
