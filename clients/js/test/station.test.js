@@ -346,7 +346,7 @@ function twoTokenizers(
   }
   t.mock.method(globalThis, "fetch", async (url) => serve(url));
   return async (url) => {
-    const client = await connect({ url, token: "ada", WebSocket });
+    const client = await connect({ url, token: "ada", WebSocket, ...(vouches && { storage: null }) });
     t.after(() => client.close());
     return client;
   };
