@@ -17,8 +17,9 @@ from gateway.test_gateway import REPLY, serving, text_of
 from heap import holders, outside_the_package
 
 from draftcell.client import Client
-from draftcell.gateway import app, collector, readers, riders
+from draftcell.gateway import app, collector, readers, riders, uploads
 from draftcell.models.standin.words import Words
+from draftcell.net.callers import Caller
 from draftcell.protocol import phone as wire
 
 PROMPT = "A private question"
@@ -170,7 +171,6 @@ def test_a_request_leaves_no_text_in_a_cycle(monkeypatch, path, stream, fate):
     uvloop.run(run())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/gateway-kept-its-last-request.md")
 @in_loop
 async def test_a_request_that_has_no_route_leaves_no_text_in_a_cycle(monkeypatch):
     async with station(monkeypatch) as at:
@@ -180,8 +180,45 @@ async def test_a_request_that_has_no_route_leaves_no_text_in_a_cycle(monkeypatch
             assert garbage_with_text() == []
 
 
+HEAD = "POST /v1/responses HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer ada\r\n"
+BROKEN = {
+    "stalled": (f"{HEAD}Content-Length: 999\r\n\r\n{PROMPT}", b" 408 "),
+    "badly chunked": (f"{HEAD}Transfer-Encoding: chunked\r\n\r\n12\r\n{PROMPT}\r\nnonsense\r\n", b" 408 "),
+    "badly compressed": (f"{HEAD}Content-Encoding: gzip\r\nContent-Length: 18\r\n\r\n{PROMPT}", b" 400 "),
+    "malformed": (f"POST /v1/responses HTTP/1.1\r\n{PROMPT}\r\n\r\n", b" 400 "),
+}
+
+
+@pytest.mark.parametrize(("sent", "status"), BROKEN.values(), ids=BROKEN)
 @in_loop
-async def test_an_idle_connection_is_closed_since_it_holds_its_last_request(monkeypatch):
+async def test_a_broken_request_is_answered_and_leaves_no_text_in_a_cycle(monkeypatch, caplog, sent, status):
+    caplog.set_level("CRITICAL", "aiohttp.server")  # or the test's own log keeps the error
+    monkeypatch.setattr(uploads, "STALLED_S", 0.2)
+    async with station(monkeypatch) as at, asyncio.timeout(30):
+        with collector_off():
+            reader, writer = await asyncio.open_connection("127.0.0.1", at.port)
+            with closing(writer):
+                writer.write(sent.encode())
+                assert status in await reader.readline()
+            assert await at.status("responses", OTHER, "bo") == 200  # so she no longer counts as under way
+            assert garbage_with_text() == []
+
+
+@pytest.mark.parametrize("path", ["responses", "embeddings"])
+@in_loop
+async def test_an_idle_connection_holds_no_text(monkeypatch, path):
+    async with station(monkeypatch) as at, at.call(path, BODIES["responses"], connection="keep-alive") as reader:
+        await reader.readuntil(b"\r\n\r\n")
+        assert await at.status("responses", OTHER, "bo") == 200  # so her phone is let go
+        (caller,) = (each for each in gc.get_objects() if type(each) is Caller and each.transport is not None)
+        kept = caller._task_handler.get_coro().cr_frame.f_locals
+        request, response = kept["request"], kept["resp"]
+        assert not (request._read_bytes or getattr(request.content, "_buffer", None) or response.body)
+        assert holders(dict(request), PROMPT, REPLY, beyond=outside_the_package) == []
+
+
+@in_loop
+async def test_an_idle_connection_is_closed(monkeypatch):
     monkeypatch.setattr(app, "KEEP_ALIVE_S", 0.05)
     async with station(monkeypatch) as at, at.call("responses", BODIES["responses"], connection="keep-alive") as reader:
         answer = await asyncio.wait_for(reader.read(), 20)

@@ -43,7 +43,7 @@ TokenId = Annotated[str, Meta(pattern=r"^[0-9]{1,10}\Z")]
 Effort = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max"]
 
 
-def _decode(data: bytes) -> dict[str, Any]:
+def decode_body(data: bytes) -> dict[str, Any]:
     """JavaScript can cut a string inside an emoji. That half becomes U+FFFD, as it does in a browser's `TextEncoder`.
 
     An error would end the conversation for good, since the app sends the same history with every turn.
@@ -157,7 +157,7 @@ class Common(Strict, kw_only=True):
 
     @classmethod
     def parse(cls, data: bytes) -> Self:
-        fields = acted_on(_decode(data), cls.__struct_encode_fields__)
+        fields = acted_on(decode_body(data), cls.__struct_encode_fields__)
         cls._tidy(fields)
         try:
             return msgspec.convert(fields, cls)

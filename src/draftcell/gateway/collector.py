@@ -4,8 +4,8 @@ The gateway's own code leaves none there, which tests check with the collector o
 
 - A chat template with a macro leaves its messages in a cycle, which is made and dropped while one body is read. So a
   young collection finds it, as long as none runs during that reading and takes it for an old object.
-- aiohttp leaves a request that it cannot parse or route in one, and there may be others. Only a full collection is sure
-  to find those, so it is never put off, though it stops a full gateway for about a second.
+- aiohttp would leave a request that it cannot parse or route in one, and there may be others. Only a full collection is
+  sure to find those, so it is never put off, though it stops a full gateway for about a second.
 
 See journal/station-gateway.md.
 """

@@ -2,20 +2,25 @@
 
 from hashlib import sha256
 
+import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from draftcell.gateway.bodies import WantedReply
+from draftcell.gateway.bodies import WantedReply, decode_body
 
 HEADER = "Idempotency-Key"
 KEY_BYTES = 16
 
 
 def key_of(http: web.Request, body: bytes) -> bytes | None:
-    """It covers the body, so a key that is used again for another question is never given the first one's reply."""
+    """It covers the body, so a key that is used again for another question is never given the first one's reply.
+
+    It covers what the JSON means, and not its bytes. Swift's encoder writes an object's keys in a new order each time.
+    """
     if not (given := http.headers.get(HEADER)):
         return None
-    return sha256(repr((given, http.path)).encode() + body).digest()[:KEY_BYTES]
+    meaning = msgspec.json.encode(decode_body(body), order="sorted")
+    return sha256(repr((given, http.path)).encode() + meaning).digest()[:KEY_BYTES]
 
 
 def seed_of(key: bytes) -> int:

@@ -7,7 +7,7 @@ provider's keys and the revoked names as they are now. A token's claims are beli
 import asyncio
 import time
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import ExitStack, asynccontextmanager, contextmanager
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -26,6 +26,7 @@ MOST_CHECKS = 64  # at once, so that a flood of bad tokens does not become one o
 MOST_UNCHECKED = 2048  # callers that wait for those
 MOST_RIDERS = 2000  # each holds a link to the cell's servers
 MOST_WAITING = 8  # requests of one rider, behind the one that has her seat
+MOST_REQUESTS = 32  # of one rider at once, on all routes
 IDLE_S = 60.0
 SWEEP_EVERY_S = 5.0
 
@@ -52,6 +53,8 @@ class GatewayRider:
         self.pool = PhonePool(lambda number: client, 1, MOST_WAITING, wait_s)
         self.requests = 0  # under way
         self.seen_at = time.monotonic()
+        self.turn_to_read = asyncio.Lock()  # so that her bodies take only one of the threads that read them
+        self._in_line = 0  # of her requests, those that want her seat or have it
         self._readers: dict[bytes, web.Request] = {}  # by the name of the reply that each is reading
 
     def use(self, token: str) -> None:
@@ -59,6 +62,24 @@ class GatewayRider:
         if token != self._token.text:
             self._token.text = token
             self.client.token_changed()
+
+    @contextmanager
+    def place(self) -> Iterator[None]:
+        """A place in her line, which a request takes before any work or memory is spent on it."""
+        if self._in_line > MOST_WAITING:
+            raise _too_many(f"{MOST_WAITING} of your requests are waiting for your seat")
+        self._in_line += 1
+        try:
+            yield
+        finally:
+            self._in_line -= 1
+
+    async def run(
+        self, http: web.Request, reply: bytes | None, use: Callable[[Client], Awaitable[web.StreamResponse]]
+    ) -> web.StreamResponse:
+        """Give the request her phone, once those ahead of it have ended. `reply` names its reply, if that is known."""
+        with self.reading(reply, http):
+            return await self.pool.run("", use)
 
     @contextmanager
     def reading(self, reply: bytes | None, http: web.Request) -> Iterator[None]:
@@ -74,6 +95,9 @@ class GatewayRider:
         finally:
             if self._readers.get(reply) is http:
                 del self._readers[reply]
+
+
+RIDER = web.RequestKey("rider", GatewayRider)  # of a request that came with her own token
 
 
 class Riders:
@@ -98,6 +122,8 @@ class Riders:
         rider = self._riders.get(rider_of(token)) if trusted else None
         if rider is None:
             rider = await self._check(token)
+        if rider.requests >= MOST_REQUESTS:
+            raise _too_many(f"{MOST_REQUESTS} of your requests are under way")
         rider.use(token)
         rider.requests += 1
         self._idle.pop(rider.name, None)
@@ -186,3 +212,7 @@ class Riders:
 
 def _busy(why: str) -> ApiError:
     return ApiError(HTTPStatus.TOO_MANY_REQUESTS, "gateway_busy", f"the gateway is full: {why}", RETRY_BUSY_S)
+
+
+def _too_many(why: str) -> ApiError:
+    return ApiError(HTTPStatus.TOO_MANY_REQUESTS, "gateway_busy", why, RETRY_BUSY_S)

@@ -43,14 +43,20 @@ class Caller(web.RequestHandler):
 
     def data_received(self, data: bytes) -> None:
         if self.known:
-            super().data_received(data)
+            self._parse(data)
         elif self.known is None:
             self._held += data
             head, end, _ = self._held[:MOST_HEAD_BYTES].partition(b"\r\n\r\n")
             shown, self._shown = self._shown, len(head) + len(end)
             if len(self._held) > self._shown:
                 self._stream.pause_reading()
-            super().data_received(self._held[shown : self._shown])
+            self._parse(self._held[shown : self._shown])
+
+    def _parse(self, data: bytes) -> None:
+        """The parser's error is in a cycle with the frame that caught it, and that frame has the caller's bytes."""
+        super().data_received(data)
+        if self._messages and not isinstance(last := self._messages[-1][0], RawRequestMessage):
+            last.exc.__traceback__ = last.exc.__context__ = last.exc.__cause__ = None
 
     def judged(self, known: bool) -> None:
         """A stranger's body is read and dropped, since most clients look for no answer until they have sent it."""

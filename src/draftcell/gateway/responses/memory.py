@@ -13,7 +13,10 @@ import time
 from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from dataclasses import dataclass
 from hashlib import sha256
+from http import HTTPStatus
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -66,11 +69,16 @@ class MemoryEntry(NamedTuple):
     data: bytes
     at: float
     origins: frozenset[EntryOrigin]
+    caller: str = ""
     owned: tuple[str, ...] = ()  # the keys of other entries that are deleted with it
 
     @property
     def phones(self) -> set[Client]:
         return {origin.phone for origin in self.origins}
+
+    @property
+    def size(self) -> int:
+        return len(self.data) + ENTRY_BYTES
 
     def lives(self, answers: Mapping[Client, Kept]) -> bool:
         age_s = time.monotonic() - self.at
@@ -78,11 +86,23 @@ class MemoryEntry(NamedTuple):
         return age_s < KEPT_S and all(answers[phone].spares(named, age_s, marks) for phone, named, marks in answered)
 
 
+@dataclass
+class Holding:
+    """One caller's entries."""
+
+    keys: OrderedDict[str, None]  # the oldest first
+    size: int = 0
+
+
 class ResponseMemory:
-    """Only the loop may keep or forget. Any thread may look."""
+    """Only the loop may keep or forget. Any thread may look.
+
+    When it is full, the caller who holds most loses her oldest entry. So nobody loses any to one who holds more.
+    """
 
     def __init__(self) -> None:
-        self.entries: OrderedDict[str, MemoryEntry] = OrderedDict()
+        self.entries: dict[str, MemoryEntry] = {}
+        self._holdings: dict[str, Holding] = {}  # by caller
         self._keys_of: dict[Client, set[str]] = {}  # of the entries that have any text from that phone
         self._bytes = 0
 
@@ -92,9 +112,13 @@ class ResponseMemory:
         self.entries[key] = entry
         for phone in entry.phones:
             self._keys_of.setdefault(phone, set()).add(key)
-        self._bytes += len(entry.data) + ENTRY_BYTES
+        holding = self._holdings.setdefault(entry.caller, Holding(OrderedDict()))
+        holding.keys[key] = None
+        holding.size += entry.size
+        self._bytes += entry.size
         while self._bytes > MOST_BYTES:
-            self._forget(next(iter(self.entries)))
+            largest = max(self._holdings.values(), key=attrgetter("size"))
+            self._forget(next(iter(largest.keys)))
 
     def delete(self, key: str) -> bool:
         """With all that it owns. False if it is not held."""
@@ -133,7 +157,12 @@ class ResponseMemory:
 
     def _forget(self, key: str) -> None:
         entry = self.entries.pop(key)
-        self._bytes -= len(entry.data) + ENTRY_BYTES
+        self._bytes -= entry.size
+        holding = self._holdings[entry.caller]
+        holding.size -= entry.size
+        del holding.keys[key]
+        if not holding.keys:
+            del self._holdings[entry.caller]
         for phone in entry.phones:
             self._keys_of[phone].remove(key)
             if not self._keys_of[phone]:
@@ -171,10 +200,15 @@ class Conversation:
         return await self._confirmed(RESPONSE, key)
 
     async def opening(self, key: str) -> Opening | None:
-        """Of a response that broke off here, if it is still held."""
-        if self._caller + OPENING + key not in self._memory.entries:
-            return None
-        return msgspec.json.decode(await self._confirmed(OPENING, key), type=Opening)
+        """Of a response that broke off here, if it is still held. Only the cell can say that a response is gone."""
+        try:
+            return msgspec.json.decode(await self._confirmed(OPENING, key), type=Opening)
+        except ApiError as error:
+            if error.status != HTTPStatus.NOT_FOUND:
+                raise
+        self._recalled.clear()
+        self._keys.clear()
+        return None
 
     def keep_opening(self, key: str, echo: dict[str, object], history: list[Turn]) -> None:
         self._seal(self._caller + OPENING + key, Opening(echo, history))
@@ -252,7 +286,7 @@ class Conversation:
         origins, nonce = frozenset(self._keys), os.urandom(NONCE_BYTES)
         if (cipher := self._cipher(origins)) is not None:
             sealed = nonce + cipher.encrypt(nonce, msgspec.json.encode(value), None)
-            self._memory.keep(key, MemoryEntry(sealed, time.monotonic(), origins, owned))
+            self._memory.keep(key, MemoryEntry(sealed, time.monotonic(), origins, self._caller, owned))
 
 
 async def _enquire(
