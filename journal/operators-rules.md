@@ -62,4 +62,4 @@ The format was checked against the published types of OpenAI's clients, and only
 ## A wrong guess
 
 I expected the gateway to learn of a change from its phones in time. It did for a new rule, which the cell's refusal teaches it. But when the system prompt was withdrawn, a new rider's phone had no link yet, so her first request still began with it.
-Her phone now keeps the link on which her token was checked, and so has heard the rules before it asks. One of the gateway's own phones that has lost its link can still do that once.
+Her phone now keeps the link on which her token was checked, and so has heard the rules before it asks. One of the gateway's own phones that had lost its link could still do that once, [until 0.8.0](bugs/gateway-sends-a-withdrawn-prompt.md).

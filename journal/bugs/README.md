@@ -18,7 +18,6 @@ These known issues have no file here, and are recorded where they were found:
 | Bug | State | Found by |
 | --- | --- | --- |
 | [Riders with no drafter sit out batches that have room](riders-with-no-drafter-sit-out.md) | open | the benchmark beside `vllm serve` |
-| [A gateway kept the text of requests that had ended](gateway-kept-its-last-request.md) | partly fixed | the author of a change to its garbage collection |
 | [Machines that were frozen with their clocks keep and serve erased text](frozen-machine-spares-erased-text.md) | fixed, or impossible | a tester of erasures |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | fixed, but for a late resume that no longer shows | `chaos`, in seed 65000179 of the fleet `hub` |
 | [A helper's own riders leave its guests no room](guests-get-only-what-is-left.md) | partly fixed | a tester of admission |
@@ -466,3 +465,7 @@ These known issues have no file here, and are recorded where they were found:
 | [An edition that no server could take moved a cell, and then blocked every handover](edition-that-nobody-can-take.md) | fixed | a test of refused secrets |
 | [A verifier that started on crowded cores keeps refusing riders](crowded-start-keeps-its-costs.md) | open | a tester of the vLLM engine |
 | [A HEAD request gave one rider's stream to another](head-gives-a-stream-to-another-rider.md) | fixed | a tester of the riders' gateway |
+| [The same key and JSON gave another reply if its fields came in another order](key-covers-bytes.md) | fixed | a tester of outside services |
+| [One rider held up a gateway's others, and pushed their responses out](one-rider-holds-up-a-gateway.md) | fixed | a tester of the riders' gateway |
+| [A gateway answered with a withdrawn system prompt or an old notice](gateway-sends-a-withdrawn-prompt.md) | fixed | the author of [the operator's rules](../operators-rules.md) |
+| [A gateway kept the text of requests that had ended](gateway-kept-its-last-request.md) | fixed | the author of a change to its garbage collection |

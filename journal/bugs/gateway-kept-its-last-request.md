@@ -1,6 +1,6 @@
 # A gateway kept the text of requests that had ended
 
-State: partly fixed
+State: fixed
 
 Found by: the author of [the gateway's third attempt at 1,000 streams](../station-gateway.md#the-third-attempt)
 
@@ -27,16 +27,16 @@ An idle connection is closed after 65 s, and a reader keeps only unfinished jobs
 
 `tests/gateway/test_cycles.py`.
 
-## What is left
+## What a tester then found
 
-A tester found these on real processes. Only the first has a test that is expected to fail.
+| What held the text | For how long | The fix |
+| --- | --- | --- |
+| A request with no route, which aiohttp left in a cycle | Up to five minutes | The gateway answers with the router's error, and never raises it |
+| So was one that aiohttp could not parse | Likewise | The parser's error loses its traceback at once |
+| An idle TLS connection, whose caller never answers the close | Up to 100 s | A connection keeps neither body nor answer once that is sent |
+| An upload that stops, or is badly chunked | For ever, and its rider counted as under way | It gets 408 after 30 s with no byte |
 
-| What holds the text | For how long |
-| --- | --- |
-| A request with no route is left in a cycle by aiohttp | Until the full collection, so up to five minutes |
-| So is one that aiohttp cannot parse | Likewise |
-| An idle TLS connection, probably because its caller never answers the close | Up to 100 s |
-| An upload that stops in the middle of its body, with no close, has no time limit | It was still there after 300 s. Its rider also counts as under way. |
+A trial gave each body 60 s in all, and the close of TLS 5 s. The first would refuse a slow upload that is alive. The second would cut the end off a stream over HTTP/1.0, which only that close ends.
 
 ## What it cost
 
