@@ -25,7 +25,7 @@ from draftcell.net.credentials import Credentials
 from draftcell.net.tls import client_context
 from draftcell.protocol import phone as wire
 from draftcell.server.front import MODULE
-from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
+from draftcell.settings import CellSettings, Fleet, OwnVerifier, ServerSettings, save_fleet
 
 OPEN = "listening for phones"  # the last line of a start
 BANNED_PORT = 10_080  # the highest that browsers refuse
@@ -149,12 +149,15 @@ class RealFleet:
 
 
 @contextmanager
-def real_fleet(folder, names="abc", secure=False, start_s=30, workers=(), **changes):
+def real_fleet(folder, names="abc", secure=False, start_s=30, workers=(), without_verifier="", **changes):
     """One cell, at home on the first server, and served by the time that this yields."""
     with closing(Ports()) as ports, closing(Children(folder / "logs")) as children:
         fleet = RealFleet(folder, children, ports)
         fleet.workers.update(workers)
-        settings = Fleet(servers=tuple(map(fleet.new_server, names)), cells=(CellSettings(id=0, home=names[0]),))
+        servers = {name: fleet.new_server(name) for name in names}
+        for name in without_verifier:
+            servers[name] = replace(servers[name], verifier=OwnVerifier(absent=True))
+        settings = Fleet(servers=tuple(servers.values()), cells=(CellSettings(id=0, home=names[0]),))
         if secure:
             (folder / "secret").write_text(secrets.token_urlsafe(32))
             settings = replace(settings, secret_file=str(folder / "secret"), tls=local_tls(folder / "tls"))

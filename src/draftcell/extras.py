@@ -15,7 +15,7 @@ EXTRA_OF = {
     "jinja2": "text",
     "tokenizers": "text",
     "transformers": "text",
-    "llguidance": "models",
+    "llguidance": "text",
     "onnx": "models",
     "torch": "models",
 }

@@ -14,7 +14,7 @@ from draftcell.client import Client, ClientError, RequestError
 from draftcell.errors import UserError
 from draftcell.models.base import CRASHES
 from draftcell.models.plugin.recovery import BLAMED
-from draftcell.models.plugin.verifier import UNREADABLE
+from draftcell.models.plugin.requests import UNREADABLE
 from draftcell.models.standin.words import Words
 from draftcell.models.text import ChatMessage
 from draftcell.protocol.phone import Error

@@ -29,8 +29,10 @@ from draftcell.models.load import for_many_users
 from draftcell.models.memo import digest
 from draftcell.models.plugin import ChatMessage, EngineError
 from draftcell.models.plugin.child import Child
+from draftcell.models.plugin.recovery import BLAMED
+from draftcell.models.plugin.requests import UNREADABLE
 from draftcell.models.plugin.splits import Splits
-from draftcell.models.plugin.verifier import BLAMED, UNREADABLE, PluginVerifier
+from draftcell.models.plugin.verifier import PluginVerifier
 from draftcell.models.text import reply_text
 from draftcell.net.clock import RealClock
 from draftcell.protocol.lending import Excerpt
@@ -127,7 +129,7 @@ def test_a_new_request_that_the_engine_cannot_read_is_refused_while_batches_run(
 
 @pytest.mark.parametrize("fault", FAULTS)
 def test_a_grammar_that_the_engine_cannot_read_is_refused_and_the_next_is_read(engine, fault, monkeypatch):
-    monkeypatch.setattr("draftcell.models.plugin.verifier.GRAMMAR_WITHIN_S", 1, raising=False)
+    monkeypatch.setattr("draftcell.models.plugin.requests.GRAMMAR_WITHIN_S", 1)
 
     async def script(verifier):
         for grammar, reason in [(f"slow_objection {fault}", UNREADABLE), ("start: /a/", "")]:
@@ -398,7 +400,7 @@ def test_a_request_on_which_the_engine_is_killed_every_time_is_blamed_but_not_fo
         unlucky = job(signalled(tmp_path, "verify", [signal.SIGKILL] * 5))
         assert await verify(verifier, [unlucky]) == [NOTHING]
         assert verifier.objection(unlucky.request) == CRASHES
-        monkeypatch.setattr("draftcell.models.plugin.verifier.BLAMED_FOR_S", 0, raising=False)
+        monkeypatch.setattr("draftcell.models.plugin.requests.BLAMED_FOR_S", 0)
         await asyncio.to_thread(until, lambda: not verifier.objection(unlucky.request))
         assert (await verify(verifier, [unlucky]))[0].tokens
 

@@ -308,7 +308,7 @@ def fail_on(machine, request=None):
         return machine.name if asked in failed else ""
 
     machine.verifier._check = checked
-    machine.verifier.objection = machine.node.resources.prefill.objection = objection
+    machine.verifier.objection = objection
     return failed
 
 

@@ -173,6 +173,7 @@ class Service:
         seats = Seats(controller, self.shares)
         self.helpers = Helpers(context, primary.epoch, lambda name: resources.fleet.has_verifier(name))
         self.helpers.own_engine = resources.prefill.engine
+        self.helpers.own_wording = resources.lender.engine.wording
         self.helpers.nearby = self._nearby
         placement = Placement(resources.prefill, self.helpers, lambda now: self.scheduler.deadlines.left_s(now))
         takeover = primary.won[1] if primary.epoch > 1 else ""

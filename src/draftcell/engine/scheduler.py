@@ -95,6 +95,9 @@ class CellScheduler:
             runs_away = self.placement.runs_away(seat.number)
             order = self.controller.start(seat.number, now, remaining, waited_s, runs_away)
         text = self.placement.texts.get(seat.number)
+        if text is not None and (cached := self.placement.saved_prefill(seat.number)) is not None:
+            seat.cached = min(cached, text.prompt_tokens)
+            self.meter.prompted(text.prompt_tokens, text.prompt_tokens - seat.cached)
         self.scribe.admitted(seat.number, text.prompt_tokens if text else 0, seat.cached, now)
         # An admission that brings neither text nor an order shares a later write, such as the first token's.
         awaited = bool(session.finish or session.tokens or order.draft_max)
@@ -160,10 +163,7 @@ class CellScheduler:
         placement.bind(seat.number, session.engine)
         if not placement.holds(seat.number, session):
             ahead_s = STAFF_AHEAD_S * seat.staff + door.ahead_s(self.meter.asks.waited_s(seat.phone, now))
-            text = placement.add(seat.number, session, new, now, ahead_s)
-            if new:
-                seat.cached = text.prompt_tokens - text.own_missing() - sum(text.unasked())
-                self.meter.prompted(text.prompt_tokens, text.prompt_tokens - seat.cached)
+            placement.add(seat.number, session, new, now, ahead_s)
         elif not new and (seat.session is None or session.tokens) and placement.unadmitted[seat.number]:
             placement.place(seat.number, new, now)  # the last primary had admitted it, or another cell has since
 
@@ -175,7 +175,8 @@ class CellScheduler:
     def reject(self, seat: Seat, reason: str, now: float) -> None:
         """Its tokens stay saved."""
         if seat.connection is not None:
-            self._acks.write(seat, NO_DRAFT, now, stamp(now))
+            if seat.running:
+                self._acks.write(seat, NO_DRAFT, now, stamp(now))
             self.outbox.add_message(seat.connection, error := Error(seat.ticket, "bad_request", reason))
             self.scribe.told(seat.connection, error)
         self.stop(seat, now)

@@ -97,6 +97,10 @@ class RequestReader(Protocol):
         """Whether `parts` would answer without delay. If not, the request is read elsewhere, for a later call."""
         return True
 
+    def guests_objection(self, request: Request) -> str | None:
+        """What rules out a session that another server has admitted. None while the request is not `at_hand`."""
+        return self.objection(request) if self.at_hand(request) else None
+
     def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
         """These sessions may come to this server all at once. It may read them elsewhere, to have them at hand."""
         return

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, cast
 
 from draftcell.errors import UserError
 from draftcell.extras import optional_imports
-from draftcell.models.base import RankedDrafter, Verifier
+from draftcell.models.base import RankedDrafter, RequestReader, Verifier
 from draftcell.models.elsewhere import Elsewhere
 from draftcell.models.names import PLUGIN as PLUGIN
 from draftcell.models.names import VLLM, runs_apart, takes_trees
@@ -45,7 +45,7 @@ def load_verifier(settings: ModelSettings, clock: Clock, server: str = "") -> Ve
     if settings.name == STAND_IN:
         return HashVerifier(settings, clock, server)
     if settings.absent:
-        return Elsewhere(settings, clock, for_many_users(settings.name, None))
+        return Elsewhere(settings, clock, load_reader(settings))
     if runs_apart(settings.name):
         return load_engine(settings, clock)
     model = load_model(settings.name, settings.threads, exact=True, context_tokens=settings.context_tokens)
@@ -53,6 +53,21 @@ def load_verifier(settings: ModelSettings, clock: Clock, server: str = "") -> Ve
     from draftcell.models.real.verifier import RealVerifier
 
     return RealVerifier(LocalBackend(model, settings), clock)
+
+
+def load_reader(settings: ModelSettings) -> RequestReader:
+    """What a model's verifier reads requests with, without its weights. Call inside the event loop."""
+    if settings.name.startswith(PLUGIN):
+        from draftcell.models.plugin.requests import PluginReader
+
+        return PluginReader(settings.name)
+    with _loading(settings.name, weights=False):
+        from draftcell.models.real.grammars import Grammars
+        from draftcell.models.real.requests import RealReader
+        from draftcell.models.real.tokenizer import RealText
+
+        text = RealText(_files(settings.name))
+        return RealReader(text, Grammars(text, text.vocabulary), settings.context_tokens)
 
 
 def load_engine(settings: ModelSettings, clock: Clock, forgiving: bool = True) -> "PluginVerifier | VllmVerifier":

@@ -79,6 +79,7 @@ class Excerpt(Struct, array_like=True, gc=False):
     tokens: bytes  # to the reply's end
     whole: int = 0  # the running hash of the reply up to there
     owner: bytes = b""  # with the request: its phone's hash, by which an erasure finds it
+    unvetted: bool = False  # with the request: it has no token yet, and its primary could read it only as another model
 
 
 class Warm(CellMessage):
@@ -135,6 +136,9 @@ class Stock(CellMessage):
     declined: list[bytes] = []  # of the cell's newcomers, since the last answer
     uncopied: Amount = 0  # tokens of all other cells' guests, that no verifier of another zone has
     strain: Strain = Strain.NONE
+    longest_text: Amount = 0  # of a newcomer's prompt and reply together, that its cache could ever take
+    objections: dict[bytes, str] = {}  # since the last answer: the sessions that its engine cannot take, and why
+    found: dict[bytes, Amount] = {}  # since the last answer: how much of each newcomer's prompt it had cached already
 
     @property
     def leaving(self) -> bool:

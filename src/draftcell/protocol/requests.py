@@ -29,6 +29,13 @@ def objection(request: Request) -> str:
     return "" if request.decoding is None else _decoding_objection(request, request.decoding)
 
 
+def over_context(prompt_tokens: int, context_tokens: int) -> str:
+    """Why a model with that context has no room for a reply; empty if it has room for one token."""
+    if prompt_tokens < context_tokens:
+        return ""
+    return f"{TOO_LONG} {prompt_tokens} tokens, and prompt and reply must fit in {context_tokens}"
+
+
 def choices_objection(request: Request, n: int) -> str:
     """Why the request cannot have that many replies; empty if it can."""
     if not 1 <= n <= limits.MAX_CHOICES:

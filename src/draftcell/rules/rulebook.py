@@ -23,7 +23,7 @@ from draftcell.rules.moderation import ModerationOutcome, Moderator, Screening, 
 from draftcell.rules.system_prompt import SystemPrompt
 from draftcell.sessions.session import Session
 from draftcell.sessions.table import Table
-from draftcell.settings import Fleet, ModelSettings, ModerationSettings, RuleSettings
+from draftcell.settings import Fleet, ModerationSettings, RuleSettings
 
 RETRY_S = 5.0
 WAITING = Breach("", "the moderation service has yet to answer")  # no phone is told this
@@ -41,7 +41,6 @@ class RulesContext(Protocol):
     """What the rules need of the server around a cell."""
 
     fleet: Fleet
-    model: ModelSettings
     verifier: Verifier
     moderator: Moderator | None  # with none, as in the simulator, a moderation service counts as down
 
@@ -85,9 +84,7 @@ class Rulebook:
         self._screening.review(now)
 
     def _prompt_tokens(self, request: Request) -> int:
-        """A verifier has counted them while it vetted the request. A server with none has only estimated them."""
-        if self._server.model.absent:
-            return self._text.count(request.text)
+        """They were counted while the request was vetted, so no tokenizer runs here."""
         return sum(part.tokens for part in self._server.verifier.parts(b"", request.laid_out()))
 
     def _over_a_cap(self, rules: RuleSettings, request: Request) -> Breach | None:

@@ -87,6 +87,7 @@ class SharedVerifier:
         self.obeys, self.fingerprint, self.tokenizer = facts.obeys, facts.fingerprint, facts.tokenizer
         self.text, self.objection, self.vet, self.parts = reader.text, reader.objection, reader.vet, reader.parts
         self.at_hand, self.read_ahead = reader.at_hand, reader.read_ahead
+        self.guests_objection = reader.guests_objection
         self.cost = SliceCost(terms)
         self.prefill = Prefill(self, self.cost)
         self.prefill.cache.limit = min(terms.room, facts.cache_tokens)

@@ -158,7 +158,7 @@ class Guard:
             return None
         if new and self.resuming(now):
             return Limit.RESUMES
-        text = prefill.cache.open(session, request)
+        text = placement.open(session, request, engine)
         if not (new and self._trickles(engine, now)):
             limit = self._lacks_room(text, now, new, engine)
         elif self._takes_pass(text, now):

@@ -6,11 +6,13 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from draftcell.engine.lending.intake import Intake
+from draftcell.engine.lending.screening import GuestScreening
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import AT_ONCE, CachedText
 from draftcell.models.base import Verdict
 from draftcell.protocol.lending import Excerpt, Rank, Warm
 from draftcell.protocol.limits import MAX_SEATS, STATUS_EVERY_S
+from draftcell.protocol.requests import OVER_CACHE
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.running_hash import hash_at, hash_of
 from draftcell.sessions.session import TOKEN_BYTES, Session
@@ -33,6 +35,8 @@ class GuestCell:
     nearby: bool = False  # see `Warm`
     sessions: int = 0  # that it counts on this verifier to check
     declined: list[bytes] = field(default_factory=list)  # its newcomers, until it has been told
+    objections: dict[bytes, str] = field(default_factory=dict)  # likewise; see `Stock`
+    found: dict[bytes, int] = field(default_factory=dict)  # likewise
     kept_at: float | None = None  # when it said that its replies may have too few other verifiers of their engine
 
 
@@ -46,10 +50,31 @@ class GuestTexts:
         self.prefilled: dict[CachedText, int] = {}  # that phones wait for, with their cells, until those are told
         self._prefill = prefill
         self._queue = prefill.queue
+        self._screening = GuestScreening(prefill.reader)
         self._sweeps, self._sweep_at = 0, 0.0
         self._finished: dict[tuple[int, bytes], int] = {}  # with the sweep at which each is forgotten
 
     def extend(self, cell: int, excerpt: Excerpt, now: float) -> CachedText | None:
+        """Take an excerpt that a primary has sent. None if that gives no text which may be checked here.
+
+        If the request is only waiting to be read, the primary sees that the text is not here, and sends it again.
+        """
+        guest, session = self.cells[cell], excerpt.session
+        if excerpt.request is not None and session not in guest.texts:
+            objection = self._screening.objection(session, excerpt.request.laid_out(), excerpt.unvetted, now)
+            if objection is None:
+                return None
+            if objection:
+                guest.objections[session] = objection
+                return None
+        return self._join(cell, excerpt, now)
+
+    def _take_own(self, cell: int, excerpt: Excerpt, now: float) -> CachedText | None:
+        """A whole text that this server has from its own term as the cell's primary."""
+        assert excerpt.request is not None
+        return self._join(cell, excerpt, now) if self._prefill.reader.at_hand(excerpt.request.laid_out()) else None
+
+    def _join(self, cell: int, excerpt: Excerpt, now: float) -> CachedText | None:
         """None if the excerpt does not join on to what is here. A text that is not the primary's is forgotten."""
         texts = self.cells[cell].texts
         text = texts.get(excerpt.session)
@@ -59,8 +84,6 @@ class GuestTexts:
                 self.forget(cell, next(lent, b""), now)
             if excerpt.request is None or len(texts) >= MOST_TEXTS:
                 return None
-            if not self._prefill.at_hand(excerpt.request.laid_out()):
-                return None  # the primary sees that it is not here, and sends it again
             text = texts[excerpt.session] = self._prefill.cache.open(
                 excerpt.session, excerpt.request, None, excerpt.owner
             )
@@ -129,7 +152,13 @@ class GuestTexts:
         self.intake.held.pop(text, None)
         if not newcomer or now < text.live_until:
             self._queue.add(text, rank, now + within_s)
-        elif not self.intake.offer(cell, text, now + within_s, now):
+        elif self._prefill.budget.too_long(text):  # by a count that its primary could not make
+            self.cells[cell].objections[text.entry.key] = OVER_CACHE
+            self.forget(cell, text.entry.key, now)
+            return
+        elif self.intake.offer(cell, text, now + within_s, now):
+            self.cells[cell].found[text.entry.key] = text.saved_prefill()
+        else:
             self._decline(cell, text, now)
             return
         if rank <= Rank.NEW and within_s != AT_ONCE:  # it will be checked here
@@ -160,7 +189,7 @@ class GuestTexts:
         self.cells[cell].cold = False
         checked = hosted or now < text.live_until  # the next primary may choose it even if it was not told to
         excerpt = Excerpt(text.entry.key, text.request, 0, text.tokens.tobytes(), hash_of(text.tokens))
-        if (kept := self.extend(cell, excerpt, now)) is not None:
+        if (kept := self._take_own(cell, excerpt, now)) is not None:
             self._queue.remove(kept)
             kept.rank, kept.live_until = Rank.NEEDED, now + LIVE_S if checked else kept.live_until
             self._set_sessions(self.cells[cell], self.cells[cell].sessions + hosted)
@@ -169,7 +198,7 @@ class GuestTexts:
         """A power cut has ended this server's term. Its verifier is idle until the cell is recovered, so it starts."""
         for each in (each for each in sessions if each.tokens and each.engine == self._prefill.engine):
             whole = each.tokens.tobytes(), hash_of(each.tokens), owner(each.head.phone)
-            if (text := self.extend(cell, Excerpt(each.id, each.head.request, 0, *whole), now)) is not None:
+            if (text := self._take_own(cell, Excerpt(each.id, each.head.request, 0, *whole), now)) is not None:
                 self._queue.add(text, Rank.SPARE, now)
 
     def forget(self, cell: int, session: bytes, now: float) -> None:
@@ -211,11 +240,12 @@ class GuestTexts:
         if now < self._sweep_at:
             return
         self._sweeps, self._sweep_at = self._sweeps + 1, now + STATUS_EVERY_S
+        self._screening.sweep(now)
         for finished in [key for key, sweep in self._finished.items() if sweep <= self._sweeps]:
             self.forget(*finished, now)
         for cell, guest in self.cells.items():
             if guest.swept < (oldest := self._sweeps - KEPT_SWEEPS):
-                guest.poll = 0
+                guest.poll, guest.objections = 0, {}
                 self._set_sessions(guest, 0)
                 for session in [session for session, text in guest.texts.items() if text.swept < oldest]:
                     self.forget(cell, session, now)

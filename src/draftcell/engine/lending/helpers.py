@@ -22,6 +22,7 @@ from draftcell.pool.forecast import ROUND_S, loan_s, runs_on, turn_s
 from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.lending import Excerpt, Rank, Speed, Stock, Strain, Warm
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
+from draftcell.protocol.wording import Wording
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S
 from draftcell.sessions.running_hash import hash_of
@@ -72,6 +73,8 @@ class Helper:
         self.number = number  # from 1
         self.stock = NO_STOCK
         self.engine = NOBODY  # as it last said
+        self.longest_text = self.context_tokens = 0  # likewise; see `Stock`
+        self.other_model = False  # this server cannot read requests as that one's engine does
         self.kept = False  # see `Warm`
         self.warm = np.full(MAX_SEATS, NOTHING)  # the reply's length less the tokens that its cache lacks
         self.ordered = np.full(MAX_SEATS, NOTHING)  # the reply's length as it is in its queue
@@ -158,12 +161,14 @@ class Helper:
         session, tokens, (had, start) = text.entry.key, text.tokens, self.known.get(seat, (b"", 0))
         self.known[seat] = session, len(tokens)
         if had != session:
-            return Excerpt(session, text.request, 0, tokens.tobytes(), hash_of(tokens), text.entry.owner)
+            unvetted = self.other_model and not tokens
+            return Excerpt(session, text.request, 0, tokens.tobytes(), hash_of(tokens), text.entry.owner, unvetted)
         return Excerpt(session, None, min(start, len(tokens)), tokens[start:].tobytes(), hash_of(tokens))
 
     def take_stock(self, stock: Stock, seats: Mapping[bytes, int]) -> None:
         self.stock, self.known, self.poll, self.silent_s, self.awaited_until = stock, {}, 0, 0.0, -inf
         self.engine, self.warm[:], self.rank[:] = stock.engine.identity, NOTHING, Rank.NONE
+        self.longest_text, self.context_tokens = stock.longest_text, stock.engine.context_tokens
         warm, ranks, ordered = map(one_by_one, (self.warm, self.rank, self.ordered))
         for session, (length, missing, rank) in stock.texts.items():
             if (seat := seats.get(session)) is None or session in self.unwanted:
@@ -182,6 +187,7 @@ class Helpers:
         self.me = context.me.name
         self.has_verifier = has_verifier  # by the fleet file
         self.own_engine = NOBODY  # of this server's verifier
+        self.own_wording = Wording()  # of the model by which this server reads requests
         self.nearby: Callable[[], list[str]] = list  # the cell's pool
         self.all: dict[str, Helper] = {}
         self.numbered: dict[int, Helper] = {}
@@ -209,6 +215,10 @@ class Helpers:
 
     def up(self) -> list[Helper]:
         return [helper for helper in self._followed.values() if helper.up]
+
+    def of_engine(self, engine: int) -> list[Helper]:
+        """Those that had it when they last answered, though they may be down just now."""
+        return [helper for helper in self.all.values() if helper.engine == engine and helper.longest_text]
 
     def lately_lost(self, now: float) -> list[tuple[str, Speed]]:
         """The verifiers that have stopped without a drain, while the room that was kept for that may be spent."""
@@ -280,6 +290,7 @@ class Helpers:
             self._spare(helper, stock)
         self.changed |= helper.up != stock.working
         helper.take_stock(stock, seats)
+        helper.other_model = not Wording(self.own_wording.template, self.own_wording.name).fits(stock.engine.wording)
         helper.stock_since = helper.polled_at
         if stock.working:
             helper.worked = None if stock.leaving else (helper.polled_at, stock.speed)

@@ -131,6 +131,8 @@ class Lender:
         stock = self.summary(warm.cell, sessions, leaving)
         guest = self.texts.cells[warm.cell]
         stock.declined, guest.declined = guest.declined, []
+        stock.objections, guest.objections = guest.objections, {}
+        stock.found, guest.found = guest.found, {}
         return replace(stock, poll=warm.poll, texts=texts, working=working, spoken_for=spoken_for)
 
     def summary(self, cell: int, sessions: int, leaving: bool) -> Stock:
@@ -143,6 +145,7 @@ class Lender:
         stock.leaving_s = self._leave_by - now if leaving else None
         stock.peak, stock.price, stock.top_up = prefill.budget.peak, self.price, prefill.pace.top_up
         stock.engine, stock.owed = self.engine, prefill.budget.owed(cell, now)
+        stock.longest_text = prefill.budget.longest_text
         intake = self.texts.intake
         intake.sessions = sessions + self.hosted
         stock.line, stock.uncopied = intake.line(now), intake.uncopied(now, but=cell)
@@ -272,7 +275,7 @@ class Lender:
                 lent.spent_s[job.session] = verdict.spent_s
             if not verdict.tokens:
                 late = job.position < guest.start
-                lent.objections[job.session] = "" if late else self._prefill.objection(job.request)
+                lent.objections[job.session] = "" if late else self._prefill.reader.objection(job.request)
             if verdict.tokens or not group.leg:
                 self.texts.checked(group.cell, guest.text, guest.start, verdict)
         return lent

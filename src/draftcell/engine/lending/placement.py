@@ -5,6 +5,7 @@ has no turn until it is out. A session is *foreign* if it belongs to another eng
 home, and no helper but one of its engine may have it.
 """
 
+from array import array
 from collections.abc import Callable, Container
 from itertools import islice
 from math import inf
@@ -28,6 +29,7 @@ from draftcell.pool.snapshot import HOME, NOWHERE
 from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.lending import Backlog, Prefilled, Rank, Stock
 from draftcell.protocol.limits import MAX_SEATS, PROMISED_RESUME_S
+from draftcell.protocol.phone import Request
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 
@@ -98,12 +100,14 @@ class Placement:
         self.home_line: Callable[[float], Backlog] = lambda now: Backlog()  # that a newcomer would find at home
         self.kept_home: Container[bytes] = ()  # newcomers that no helper is asked to take
         self.declined: dict[int, Backlog] = {}  # the seats of newcomers whom no verifier would take, and why
+        self.hopeless: dict[int, str] = {}  # the seats whose sessions their engine cannot take, with its objections
         self.recovery_s = 0.0  # of prefill on other verifiers, if this one were lost
         self.prefill, self.me = prefill, helpers.me
         self._helpers = helpers
         self._left_s = left_s
         self._objectors: dict[int, set[str]] = {}  # those whose engines have failed on a session
         self._tries: dict[int, list[Helper]] = {}  # by newcomer, those that have declined it
+        self._saved_prefill: dict[int, dict[int, int]] = {}  # by newcomer, on each verifier that it was offered to
         self._refuges: dict[bytes, Helper] = {}
         self._with_check: dict[int, int] = {}
         self._unclaimed_until: dict[int, float] = {}
@@ -161,15 +165,43 @@ class Placement:
         text = self.texts[self.seats[session]] if self.prefill.needed and session in self.seats else None
         return self.prefill.budget.most(text) if text else 0
 
-    def add(self, seat: int, session: Session, new: bool, now: float, ahead_s: float = 0.0) -> CachedText:
-        text = self.prefill.cache.open(session.id, session.head.request, session.tokens, owner(session.head.phone))
+    def open(
+        self, session: bytes, request: Request, engine: int, tokens: "array[int] | None" = None, phone: bytes = b""
+    ) -> CachedText:
+        """A text whose reply ends where the context of its own engine does, which need not be this server's."""
+        text = self.prefill.cache.open(session, request, tokens, phone)
+        if engine != self.prefill.engine and (helpers := self._helpers.of_engine(engine)):
+            text.longest = max(min(request.max_tokens, helpers[0].context_tokens - text.prompt_tokens), 1)
+        return text
+
+    def outgrows_every_cache(self, session: bytes, request: Request, engine: int, now: float) -> bool:
+        """Whether a new session of that engine could never be given room, however long it waited."""
+        if not self.prefill.needed:
+            return False
+        text = self.open(session, request, engine)
+        if engine == self.prefill.engine:
+            outgrows = self.prefill.budget.too_long(text)
+        else:
+            longest = max((helper.longest_text for helper in self._helpers.of_engine(engine)), default=NO_LIMIT)
+            outgrows = text.prompt_tokens + text.longest > longest
+        self.prefill.close(text, now)
+        return outgrows
+
+    def saved_prefill(self, seat: int) -> int | None:
+        """How much of a newcomer's prompt was cached already where she starts. None for any later call."""
+        by_host = self._saved_prefill.pop(seat, None)
+        return None if by_host is None else by_host.get(int(self.host[seat]), 0)
+
+    def add(self, seat: int, session: Session, new: bool, now: float, ahead_s: float = 0.0) -> None:
+        text = self.open(session.id, session.head.request, session.engine, session.tokens, owner(session.head.phone))
         text.prefilled = lambda: self._prefilled.append(seat)
         swapped = not new and session.id in self.began and seat in self.texts
         self.remove(seat, now)
         self.swapped.update([seat] * swapped)
         self.texts[seat], self.seats[session.id] = text, seat
+        if new:
+            self._saved_prefill[seat] = {HOME: text.saved_prefill()}
         self.place(seat, new, now, ahead_s)
-        return text
 
     def place(self, seat: int, new: bool, now: float, ahead_s: float = 0.0) -> None:
         text = self.texts[seat]
@@ -224,11 +256,13 @@ class Placement:
 
     def destination(self, text: CachedText, engine: int, now: float, but: Container[Helper] = ()) -> Helper | None:
         """Where a new session should start. None stands for home, or for nowhere if it is of another engine."""
+        size = text.prompt_tokens + text.longest
         takers = [helper for helper in self.takers(engine) if helper not in but]
+        takers = [helper for helper in takers if size <= helper.longest_text] or takers  # which then lack the room
         if not takers:
             return None
         budget = self.prefill.budget
-        most = budget.at_least(text.prompt_tokens + text.longest)
+        most = budget.at_least(size)
         owed = 0 if self.own.leaving else 1
         roomy = [helper for helper in takers if helper.stock.room >= most + max(budget.kept, helper.stock.owed * owed)]
         if engine != self.prefill.engine:
@@ -333,6 +367,8 @@ class Placement:
             self.hosted[seat] = self.unadmitted[seat] = False
             for table in self._unclaimed_until, self._objectors, self.on_trial, self._tries, self.declined:
                 table.pop(seat, None)
+            self.hopeless.pop(seat, None)
+            self._saved_prefill.pop(seat, None)
             self.passed_on[seat] = self.foreign[seat]
             self.swapped.discard(seat)
             del self.texts[seat], self.seats[text.entry.key]
@@ -427,6 +463,12 @@ class Placement:
         """A helper has said what it holds, so some of its sessions may now have turns."""
         if (helper := self._helpers.answered(name, stock, self.seats)) is None:
             return
+        for session, tokens in stock.found.items():
+            if session in self.seats and self.seats[session] in self._saved_prefill:
+                self._saved_prefill[self.seats[session]].setdefault(helper.number, tokens)
+        for session, objection in stock.objections.items():
+            if session in self.seats and self.lacking(helper, self.seats[session], objects=True):
+                self.hopeless[self.seats[session]] = objection
         for seat in (self.seats[session] for session in stock.declined if session in self.seats):
             if self.host[seat] == helper.number and self.unadmitted[seat]:
                 self._offer_again(seat, helper, now)

@@ -114,8 +114,13 @@ class CacheBudget:
         """The room that a text of so many takes, as one of the engine's sequences."""
         return max(tokens, ceil(self.key_tokens))
 
+    @property
+    def longest_text(self) -> int:
+        """The most room that a new session could ever be given."""
+        return int(NEW_PART * self._cache.whole) if self._cache.whole else NO_LIMIT
+
     def too_long(self, text: CachedText) -> bool:
-        return self.most(text) > NEW_PART * self._cache.whole
+        return self.most(text) > self.longest_text
 
     def admits(self, text: CachedText, new: bool, heirs_room: float, now: float, since: float = inf) -> bool:
         """`heirs_room` is what the verifiers that would inherit this one's sessions can hold.

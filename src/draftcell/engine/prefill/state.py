@@ -7,12 +7,10 @@ from draftcell.engine.prefill.cache import Cache, Space
 from draftcell.engine.prefill.pace import PrefillPace
 from draftcell.engine.prefill.queue import PrefillQueue
 from draftcell.engine.prefill.text import AT_ONCE, CachedText
-from draftcell.models.base import Job, Verifier
+from draftcell.models.base import Job, RequestReader, Verifier
 from draftcell.pool.forecast import prefill_rate
 from draftcell.protocol.engines import identity
 from draftcell.protocol.lending import Rank
-from draftcell.protocol.phone import Request
-from draftcell.protocol.requests import OVER_CACHE
 
 REFRESH_EVERY_S = 0.25
 PRESSING = Rank.URGENT, Rank.NEW, Rank.NEEDED
@@ -30,7 +28,7 @@ class Prefill:
         self.needed = verifier.cache_tokens > 0  # otherwise any session can be checked at once
         self.engine = identity(verifier.fingerprint, verifier.tokenizer)
         self.max_batch = cost.max_batch
-        self.objection, self.at_hand = verifier.objection, verifier.at_hand
+        self.reader: RequestReader = verifier
         self.cache = Cache(verifier)
         self.queue = PrefillQueue(self.cache)
         self.ahead = Ahead(verifier, self.cache, self.queue)
@@ -41,15 +39,6 @@ class Prefill:
     def check(self, text: CachedText, job: Job, most_prefill: int, space: Space) -> bool:
         """Put a check in the batch. False if it does not fit."""
         return self.cache.check(text, job, most_prefill, space) if self.needed else space.add(job)
-
-    def too_long(self, session: bytes, request: Request, now: float) -> str:
-        """Why no cache like this one could ever hold the session, if none could."""
-        if not self.needed:
-            return ""
-        text = self.cache.open(session, request)
-        too_long = self.budget.too_long(text)
-        self.close(text, now)
-        return OVER_CACHE if too_long else ""
 
     def recovering(self) -> bool:
         """Phones are waiting for more prefill than can go beside the usual checks."""

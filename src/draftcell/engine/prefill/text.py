@@ -72,5 +72,9 @@ class CachedText:
         )
         return [(part.tokens - part.held) * (place >= joined) for place, part in enumerate(self.shared)]
 
+    def saved_prefill(self) -> int:
+        """The tokens of a new session's prompt that need not be prefilled for it."""
+        return self.prompt_tokens - self.own_missing() - sum(self.unasked())
+
     def missing(self) -> int:
         return self.own_missing() + self.shared_missing()

@@ -26,6 +26,7 @@ from draftcell.protocol.phone import (
     Resume,
     Said,
 )
+from draftcell.protocol.requests import OVER_CACHE
 from draftcell.replication.catch_up import Adopted
 from draftcell.rules.rulebook import WAITING
 
@@ -99,6 +100,11 @@ class Asking(Clerk):
             self._answers.refuse(connection, ask.ticket, (RETRY_S, self._migrations.silence(migration)), now)
 
     def seat_vetted(self, now: float) -> None:
+        """Act on what the vetting has found: this server's own, and that of the helpers which were sent a session."""
+        for number, objection in list(self._scheduler.placement.hopeless.items()):
+            seat = self._seats.by_number[number]
+            self._scheduler.reject(seat, objection, now)
+            self._usher.free(seat, now)
         for connection, ask, request, objection in self._vetting.finished(now):
             self._open(connection, ask, request, objection, now)
 
@@ -144,7 +150,9 @@ class Asking(Clerk):
             self._send(connection, self._engines.describe(engine, ask.ticket))
             return
         reason = objection or unfit(self._scheduler.verifier, engine, request)
-        if reason := reason or self._prefill.too_long(name, request, now):
+        if not reason and self._scheduler.placement.outgrows_every_cache(name, request, engine.identity, now):
+            reason = OVER_CACHE
+        if reason:
             self._send(connection, Error(ask.ticket, "bad_request", reason))
             return
         if self._rules.in_force and self._against_the_rules(connection, ask, request, engine, now):

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from msgspec.json import encode as json
 
+from draftcell.engine.engines import Engines
 from draftcell.engine.prefill.ahead import PREFILL_WITHIN_S
 from draftcell.engine.scheduler import CellScheduler
 from draftcell.engine.seating.openings import VERSIONS_KEPT, Openings
@@ -49,12 +50,13 @@ class Arrival(NamedTuple):
 class Board:
     """Owns the version that phones are told of, and those on their way to that."""
 
-    def __init__(self, scheduler: CellScheduler, openings: Openings, cell: int) -> None:
+    def __init__(self, scheduler: CellScheduler, openings: Openings, engines: Engines, cell: int) -> None:
         self.current = Notice()
         self.openings = openings
         self.closed = False  # with its epoch
         self.tell_helpers: Callable[[Request], object] = lambda request: None
         self.remind: Callable[[bytes, int], object] = lambda name, cell: None
+        self._engines = engines
         self._cell = cell
         self._reminded: set[tuple[str, int]] = set()  # in this second
         self._reminded_in = 0  # a stamp
@@ -88,8 +90,10 @@ class Board:
     def publish(self, saved: str, done: Callable[[str], object]) -> None:
         """`done` gets the model's objection, or nothing once phones are being told. A lost primary never calls it."""
         verifier, tools = self._scheduler.verifier, notices.read(saved).tools
-        rules = Decoding(grammar=tool_grammar(tools)) if tools and "grammar" in verifier.obeys else None
-        verifier.vet(Request(saved, 0, 1, decoding=rules), partial(self._save, saved, done))
+        engine = self._engines.given[0] if self._engines.given else None  # it may be another than this server's
+        obeys, context_tokens = (engine.obeys, engine.context_tokens) if engine else (verifier.obeys, 0)
+        rules = Decoding(grammar=tool_grammar(tools)) if tools and "grammar" in obeys else None
+        verifier.vet(Request(saved, 0, 1, decoding=rules), partial(self._save, saved, done), context_tokens)
 
     def posted(self, with_text: bool) -> bytes:
         notice = self.current

@@ -37,7 +37,7 @@ class Desk:
         self.engines = engines
         self.rules = rules
         self.starts = Starts(scheduler, guard, capacity)
-        self.board = Board(scheduler, composer.openings, migrations.cell)
+        self.board = Board(scheduler, composer.openings, engines, migrations.cell)
         composer.find_notice, composer.renew_notice = self.board.find, self.board.renew
         self.board.remind = migrations.remind
         self.contests = Contests()

@@ -9,15 +9,15 @@ from draftcell.engine.seating.pending import Requests
 from draftcell.models.base import NO_LIMIT, Verifier
 from draftcell.protocol.engines import EngineProfile
 from draftcell.protocol.phone import Ask, Request
-from draftcell.protocol.requests import TOO_LONG, objection, unobeyed
+from draftcell.protocol.requests import objection, over_context, unobeyed
 
 
 def unfit(verifier: Verifier, engine: EngineProfile, request: Request) -> str:
     """Why that engine cannot answer the request, which may have been vetted while another was chosen."""
     if engine.context_tokens < NO_LIMIT:
         tokens = sum(part.tokens for part in verifier.parts(b"", request.laid_out()))
-        if tokens >= engine.context_tokens:
-            return f"{TOO_LONG} {tokens} tokens, and prompt and reply must fit in {engine.context_tokens}"
+        if reason := over_context(tokens, engine.context_tokens):
+            return reason
     return unobeyed(request, engine.obeys)
 
 

@@ -22,6 +22,7 @@ from draftcell.models.plugin.interfaces import Engine, EngineError
 from draftcell.models.plugin.template import sum_of
 from draftcell.models.text import ChatMessage, Tool, traits
 from draftcell.protocol.phone import Request
+from draftcell.protocol.requests import over_context
 from draftcell.protocol.wording import Checksum
 
 PIECES_S = 0.001
@@ -67,9 +68,7 @@ def read(engine: Engine, request: Request, context_tokens: int) -> tuple[str, tu
     if reason := engine.objection(request):
         return _plain(reason), ()
     split = parts(engine, b"", request)
-    tokens = sum(part.tokens for part in split)
-    too_long = f"the prompt has {tokens} tokens, and prompt and reply must fit in {context_tokens}"
-    return too_long if tokens >= context_tokens else "", split
+    return over_context(sum(part.tokens for part in split), context_tokens), split
 
 
 def first_read(engine: Engine, request: Request, context_tokens: int) -> tuple[str, tuple[Part, ...]]:

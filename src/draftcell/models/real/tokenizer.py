@@ -61,6 +61,9 @@ class RealText:
 
         added = core.get_added_tokens_decoder()
         vocabulary = sorted(core.get_vocab().items())
+        # The model's count of ids, for a server that has no weights. It often has spare ones beyond the tokenizer's.
+        stated = (config.get("text_config") or config).get("vocab_size")
+        self.vocabulary: int = stated or 1 + max(number for _, number in vocabulary)
         byte_level = _is_byte_level(definition["decoder"] or {})
         self._pieces = {
             number: _bytes_of(spelling, byte_level and number not in added) for spelling, number in vocabulary

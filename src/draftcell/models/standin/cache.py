@@ -39,15 +39,16 @@ class CachedSequence:
 class CountingCache:
     """Owns the number of tokens held under each key."""
 
-    def __init__(self) -> None:
+    def __init__(self, parts: Callable[[bytes, Request], tuple[Part, ...]]) -> None:
         self.tokens = 0
+        self._parts = parts
         self._held = defaultdict[bytes, CachedSequence](CachedSequence)
 
     def run(self, job: Job, check: Callable[[Job], Verdict]) -> Verdict:
         """Raises unless all that comes before the job's tokens is held, and the whole text if it is checked."""
         held = self._held[job.session]
         if held.request is not job.request:
-            cut = parts(job.session, job.request)
+            cut = self._parts(job.session, job.request)
             place = [part.key for part in cut].index(job.session)
             held.before, held.prompt_tokens = cut[:place], cut[place].tokens
             held.request = None if cut[place + 1 :] else job.request

@@ -88,7 +88,7 @@ class HashVerifier(RequestReader):
         self._clock = clock
         self._busy_until = 0.0
         self._states: dict[bytes, tuple[int, bytes]] = {}  # position and state, to save hashing a text again
-        self._cache = hashed_cache.CountingCache()
+        self._cache = hashed_cache.CountingCache(self.parts)
         self._drops: deque[list[bytes]] = deque()  # for each batch submitted, the keys to drop after it
         self._runs: deque[Callable[[], None]] = deque()  # the running batch, and those behind it
         self._jitter = Random(f"jitter {settings.seed} {name}")  # so that no two servers draw alike

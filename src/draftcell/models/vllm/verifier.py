@@ -11,7 +11,7 @@ from draftcell.models.conformance import NonconformingError
 from draftcell.models.plugin.child import ClosedError
 from draftcell.models.plugin.interfaces import EngineError
 from draftcell.models.plugin.rehearsal import Rehearsal, Tokens, Work
-from draftcell.models.plugin.verifier import LOOK_EVERY_S
+from draftcell.models.plugin.requests import LOOK_EVERY_S
 from draftcell.models.real.prompts import Prompt
 from draftcell.models.real.verifier import RealVerifier
 from draftcell.models.vllm.backend import VllmBackend

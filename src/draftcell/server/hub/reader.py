@@ -88,6 +88,9 @@ class ParentReader(RequestReader):
     def at_hand(self, request: Request) -> bool:
         return cast("bool", self._ask("at_hand", request))
 
+    def guests_objection(self, request: Request) -> str | None:
+        return cast("str | None", self._ask("guests_objection", request))
+
     def read_ahead(self, requests: Iterable[tuple[bytes, Request]]) -> None:
         if (now := monotonic()) >= self._look_at:
             self._look_at, running = now + AHEAD_EVERY_S, dict(requests)
