@@ -55,6 +55,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [What a hosted session loses, and how much came back](even-prices.md)
 - [A cheaper quiet pool, two lost helpers, and rules that would not go](quiet-pools.md)
 - [Room for one loss, owned by each verifier](room-for-one-loss.md)
+- [Who reads a request, when another server answers it](reading-requests.md)
 - [A helper runs a session on](runs-on-helpers.md)
 - [Running ahead: the verifier does not wait for its server](running-ahead.md)
 - [Notices, and what riders share](notices.md)

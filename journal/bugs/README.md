@@ -469,3 +469,5 @@ These known issues have no file here, and are recorded where they were found:
 | [One rider held up a gateway's others, and pushed their responses out](one-rider-holds-up-a-gateway.md) | fixed | a tester of the riders' gateway |
 | [A gateway answered with a withdrawn system prompt or an old notice](gateway-sends-a-withdrawn-prompt.md) | fixed | the author of [the operator's rules](../operators-rules.md) |
 | [A gateway kept the text of requests that had ended](gateway-kept-its-last-request.md) | fixed | the author of a change to its garbage collection |
+| [One long prompt at a station with no verifier crashed every verifier](long-prompt-crashes-every-verifier.md) | fixed | a tester of the pool |
+| [A station with no verifier reported that nothing was cached](guests-report-no-cached-tokens.md) | fixed | a tester who ran a pilot |
