@@ -471,3 +471,4 @@ These known issues have no file here, and are recorded where they were found:
 | [A gateway kept the text of requests that had ended](gateway-kept-its-last-request.md) | fixed | the author of a change to its garbage collection |
 | [One long prompt at a station with no verifier crashed every verifier](long-prompt-crashes-every-verifier.md) | fixed | a tester of the pool |
 | [A station with no verifier reported that nothing was cached](guests-report-no-cached-tokens.md) | fixed | a tester who ran a pilot |
+| [A lone long request was refused for up to 20 s by idle hubs](long-text-sent-to-its-heir.md) | fixed | a simulated test |

@@ -155,3 +155,11 @@ def test_hopes_at_two_workers_leave_the_heirs_own_riders_their_part(monkeypatch)
     sim = two_cells(riders, (8000, 8000, 8000), False, 2, monkeypatch)
     sim.run_to(8)
     assert flowing(sim) == {0, 1, 2, 3}
+
+
+@pytest.mark.parametrize("seed", [2, 3, 5])
+def test_one_is_not_sent_to_the_cache_that_was_kept_for_its_loss(seed):
+    plan = scenario(LONG | {"join_s": 3}, lend=True)
+    sim = Trial(replace(plan, verifier=VerifierSpec(**VERIFIER)), ControlSettings(), Hardware(workers=3), seed)
+    sim.run_to(5)
+    assert events(sim, "admit")

@@ -214,6 +214,8 @@ class Guard:
             self._spend(text.entry.key, text, room, now)
             if helper is None:
                 self._line.joined(text)
+            if helper is None and engine == prefill.engine and room is not None and needed > room.short:
+                placement.start_at_home(text.entry.key)
         return None if fits else limit
 
     def _room_with(self, text: CachedText, helper: Helper | None) -> PoolRoom | None:

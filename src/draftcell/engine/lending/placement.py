@@ -108,6 +108,7 @@ class Placement:
         self._objectors: dict[int, set[str]] = {}  # those whose engines have failed on a session
         self._tries: dict[int, list[Helper]] = {}  # by newcomer, those that have declined it
         self._saved_prefill: dict[int, dict[int, int]] = {}  # by newcomer, on each verifier that it was offered to
+        self._given_room = b""  # see `start_at_home`
         self._refuges: dict[bytes, Helper] = {}
         self._with_check: dict[int, int] = {}
         self._unclaimed_until: dict[int, float] = {}
@@ -147,6 +148,13 @@ class Placement:
         self.began[session] = None
         if len(self.began) > MOST_TEXTS:
             del self.began[next(iter(self.began))]
+
+    def start_at_home(self, session: bytes) -> None:
+        """For a long newcomer that has just been given room here. One other cache was found for it in case of a loss.
+
+        With its own room taken, this cache would seem cramped, and the text would be sent to that very one.
+        """
+        self._given_room = session
 
     def bind(self, seat: int, engine: int) -> None:
         """The seat holds an unfinished session of that engine, or none."""
@@ -211,7 +219,8 @@ class Placement:
         helper = self._refuges.pop(text.entry.key, None)
         if new:
             cached_here = not (text.own_missing() or self.foreign[seat])
-            stays = cached_here or text.entry.key in self.kept_home
+            stays = cached_here or text.entry.key in self.kept_home or text.entry.key == self._given_room
+            self._given_room = b""
             helper = None if stays else self.destination(text, int(self.engines[seat]), now)
         was = self.cached_at.get(text.entry.key, Cached())
         kept_away = self.foreign[seat] or was.stays or (was.host and self.at_home > self.most_at_home)
