@@ -35,3 +35,22 @@ def test_a_standby_whose_disk_fills_as_it_runs_hears_what_has_expired(store_down
     heal()
     sim.run_for(40 - store_down_s)
     assert not standby.node.copies[0].table
+
+
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_spare_hears_what_has_expired_while_the_store_is_down(restarted):
+    sim = running(QUIET, servers=5, retention_s=30)
+    spare = sim.machines["s4"]
+    restart = sim.faults.inject("kill", sim.machines["s1"])
+    sim.run_for(3)
+    ask_and_leave(sim)
+    restart()
+    sim.run_for(8)
+    assert spare.node.copies[0].table and spare.name not in sim.record(0).holders
+    sim.store.cut_off(None)
+    if restarted:
+        sim.faults.inject("kill", spare)()
+    sim.run_for(10)
+    assert spare.node.copies[0].table
+    sim.run_for(25)
+    assert not spare.node.copies[0].table

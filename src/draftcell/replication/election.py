@@ -48,6 +48,7 @@ class Election:
         self._named_in: Record | None = None  # the last stored record that knew of this server's copy
         self._enquiry = Enquiry(context)
         self._asked_disk_at = self._summoned_at = self._summon_at = self._offer_at = -inf
+        self._ask_marks_at = -inf  # while the store does not answer
         self._site_lost_at = inf  # since when neither this server nor its site disk has heard a primary
         self._founded_at = inf  # when it first saw a founding that had gone without some server
         self._current = False  # `stored` is from the latest read
@@ -292,6 +293,16 @@ class Election:
         self._busy = self._current = False
         self._poll_at, self._ask_at = now + LATE_S, inf
         self._wait_for(f"{NO_STORE} ({reason})", now)
+        self._ask_for_marks(now)
+
+    def _ask_for_marks(self, now: float) -> None:
+        """The cell may be served and expire text meanwhile. Only the store could say by whom, so all are asked."""
+        context = self._context
+        if (context.copy.table or context.copy.unread) and now >= self._ask_marks_at:
+            self._ask_marks_at = now + PROMISED_RESUME_S
+            for name in context.candidates:
+                if name != context.me.name:
+                    context.send(name, PreVote(context.cell, 0))
 
     def _wait_for(self, reason: str, now: float) -> None:
         """A reason is logged once, and only if it still holds a moment later."""

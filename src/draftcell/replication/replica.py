@@ -185,7 +185,12 @@ class Replica:
         role, election, copy, now = self.role, self.election, self.context.copy, self.context.clock.time()
         if isinstance(role, Standby) and election is not None and copy.table:
             unneeded_s = election.unneeded_s(sender, theirs, now)
-            if unneeded_s is None or not len(copy.table):
+            if not len(copy.table):
+                return
+            if unneeded_s is None:
+                # Only a primary that is serving dismisses anybody, so its word does for the store's.
+                if theirs.dismisses and self.context.stored.failure:
+                    self._take_marks(theirs)
                 return
             awaited = any(copy.table.awaited(wait.session) for wait in standing(theirs.waits))
             if not awaited and copy.outlived(theirs, unneeded_s):
