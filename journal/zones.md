@@ -42,6 +42,30 @@ Choosing only there is not enough either: where a zone has eight servers, all of
 
 A primary passes over servers that are short of CPU. If every server elsewhere were short, it would then keep all copies in its own zone. Such a server is now taken where the next choice would break the rule of two outside.
 
+## A spare outside the primary's zone
+
+With two or three zones the reserve is in the primary's. When both standbys failed together it was listed alone, and acks rested on one zone for about 1.6 s. [A tester lost that zone just then](bugs/zone-lost-after-both-standbys.md).
+
+| Option | Verdict |
+| --- | --- |
+| Take the reserve from a standby's zone | Not built. That zone's loss then takes a standby and the reserve, so acks need a swap. If it had etcd's leader, they wait for an election, where they now wait 0.4 s. |
+| Hold acks until a new server outside has the running sessions | Not built. The 2 s would depend on a dial and a catch-up, and on giving up in time when nobody outside is left. |
+| Name both in the record | Not built. The rules for acks, takeovers and censuses would all change. |
+| **Feed one more server outside, and leave it unnamed** | Chosen. It is listed like any server that has caught up, so no rule of safety changes. |
+
+The rule is that three of the fed servers are outside, whenever one is inside (`needs_spare`). The spare replaces a standby before the reserve does, and the reserve is still the one that is named.
+
+The longest wait for an ack, in simulated fleets of six and nine servers in three zones, with pauses and kills at several moments:
+
+| What is lost | Runs | Before | With the spare |
+| --- | --- | --- | --- |
+| Both standbys | 12 | 0.24 to 0.43 s | The same |
+| A standby's zone, and etcd's leader | 24 | 0.24 to 0.41 s | The same |
+| The primary's zone, and etcd's leader | 56 | Mean 2.79 s, worst 3.55 s | Mean 2.71 s, worst 3.53 s |
+
+My first twelve runs of the last row looked 0.3 s slower in three and quicker in one. That was where a retry of the store fell, and it went with more runs. The archive's size does not matter, since the spare has it already.
+It costs such a fleet a fifth copy of each cell, on disk and on the network. The spare gets its writes in groups, as the reserve does. Fleets with no zones or with four or more feed none while all is well.
+
 ## Stations with no verifier
 
 In the storm day, five districts of nine stations share five GPUs, each in a room of its own. Spreading over all ten zones would make the GPUs standbys of the last districts, and candidates of nearly all. A GPU's server would also be the best placed heir to each of those cells.
@@ -73,4 +97,4 @@ Each was run once.
 
 - A lone server beside a few large zones is a standby for every cell: 200 of them beside two zones of 100. That follows from using every zone, so the manual asks for zones of like size.
 - With fewer than eight zones, a lost one takes two or more of a cell's candidates. A recovery can leave out only one, so a power cut during that loss needs an operator.
-- With three zones the reserve is in the primary's. If both standbys fail together, acks rest on those two alone until others are listed, which took 1.6 s in the simulator. A tester lost that zone just then, on real processes: the cell stopped, and three acknowledged tokens were lost. Holding acks for another zone instead would put the 2 s at the mercy of a catch-up, so the manual now states the limit.
+- If the spare and both standbys fail together, acks rest on the primary and its reserve until another server has caught up. Holding them would break the 2 s whenever no server outside is left, and a primary cannot tell that from a slow answer within its 0.7 s of slack.

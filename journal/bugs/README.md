@@ -69,6 +69,8 @@ These known issues have no file here, and are recorded where they were found:
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
+| [Tokens were lost with the primary's zone, just after both standbys](zone-lost-after-both-standbys.md) | fixed | a tester of saved state |
+| [A spare kept expired text while etcd was down](spare-keeps-expired-text.md) | fixed | a tester of disks |
 | [A start trusted files that had never been synced](start-trusts-unsynced-files.md) | fixed | a tester of disks |
 | [A new primary refused every newcomer for 10 s](seats-kept-for-riders-who-left.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |
 | [A hub's servers cannot start on conda-forge's Python](hub-needs-memfd.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |

@@ -11,6 +11,7 @@ from math import inf
 ZoneOf = Callable[[str], str]
 
 TAKEOVER_SERVERS = 2
+COPIES_OUTSIDE = 3  # of the primary's zone, so that one is left when any two servers fail
 
 
 def crowding(zone: str, taken: Sequence[str]) -> float:
@@ -19,6 +20,15 @@ def crowding(zone: str, taken: Sequence[str]) -> float:
     if zone == taken[0] and len(taken) - count < TAKEOVER_SERVERS:
         return inf
     return count
+
+
+def needs_spare(taken: Sequence[str]) -> bool:
+    """Whether to feed one more server outside the primary's zone. `taken` has each fed server's, the primary's first.
+
+    Otherwise two failures could leave acks resting on that zone alone, and its loss would then take saved tokens.
+    """
+    inside = taken.count(taken[0])
+    return inside > 1 and len(taken) - inside < COPIES_OUTSIDE
 
 
 def least_crowded(names: Sequence[str], taken: Sequence[str], zone_of: ZoneOf) -> str:

@@ -103,9 +103,9 @@ def test_whom_to_call(states, called, preferred):
 @pytest.mark.parametrize(
     ("zones", "states", "called", "preferred"),
     [
-        ("XYZXYZ", {}, "bcd", "bc"),
-        ("XYZXYZ", {"b": SILENT}, "bced", "ce"),  # e is of b's zone, and d of the primary's
-        ("XYZXYZ", {"b": DRAINING}, "bced", "ce"),
+        ("XYZXYZ", {}, "bcde", "bc"),
+        ("XYZXYZ", {"b": SILENT}, "bcedf", "ce"),  # e is of b's zone, and d of the primary's
+        ("XYZXYZ", {"b": DRAINING}, "bcedf", "ce"),
         ("XYZXYZ", {"b": SILENT, "e": SILENT}, "bcefd", "cf"),  # a takeover needs two outside the primary's zone
         ("XYYXXX", {"b": SILENT, "c": SILENT}, "bcdef", "de"),
         ("XYZXXX", {"b": STARVED, "c": STARVED}, "bcd", "bc"),
@@ -115,3 +115,26 @@ def test_whom_to_call(states, called, preferred):
 def test_whom_to_call_across_zones(zones, states, called, preferred):
     in_sync = mustered("abcdef", zones=zones, **dict.fromkeys("bcdef", CURRENT) | states)
     assert ("".join(in_sync.followers), "".join(in_sync.preferred)) == (called, preferred)
+
+
+@pytest.mark.parametrize(
+    ("zones", "states", "spare", "listed", "reserve"),
+    [
+        ("XYZXYZ", {}, "e", "bc", "d"),
+        ("XYZXYZ", {"b": BEHIND}, "e", "ce", "d"),
+        ("XYZXYZ", {"b": BEHIND, "c": BEHIND}, "e", "de", "b"),
+        ("XYZXYZ", {"b": BEHIND, "e": BEHIND}, "e", "cd", "b"),
+        ("XYZXYZ", {"e": SILENT}, "f", "bc", "d"),
+        ("XYZXYZ", {"e": STARVED}, "f", "bc", "d"),
+        ("XYZXYZ", {"e": DRAINING, "f": STARVED}, None, "bc", "d"),
+        ("XYYXYX", {}, "e", "bc", "d"),
+        ("XYZWXY", {}, None, "bc", "d"),
+        ("XYZXXX", {}, None, "bc", "d"),
+    ],
+)
+def test_a_spare_outside_the_primarys_zone_is_listed_before_a_reserve_inside_it(zones, states, spare, listed, reserve):
+    in_sync = mustered("abcdef", zones=zones, **dict.fromkeys("bcdef", CURRENT) | states)
+    record = in_sync.choose(RECORD, [B, C], RELEASED)
+    assert (in_sync.spare and in_sync.spare.name) == spare
+    assert ("".join(sorted(record.names[1:])), record.reserve.name) == (listed, reserve)
+    assert not in_sync.fed & {name for name, state in states.items() if state in (STARVED, DRAINING)}

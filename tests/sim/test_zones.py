@@ -2,7 +2,7 @@
 
 import pytest
 from msgspec.structs import replace
-from simulated import running
+from simulated import events, flowing, running
 
 from draftcell.admin.overview import overview
 
@@ -78,3 +78,66 @@ def test_status_names_the_zone_that_has_every_verifier():
     bare = [station | {"verifier": {"absent": True}} for station in stations("XYZ")]
     sim = running(1, servers=5, stations=bare + stations("XYZRR")[3:], lend=True, for_s=3)
     assert warnings(sim) == ["cell 0 would stop: if zone R were lost, since every verifier that is up is in that zone"]
+
+
+def outside_copies_lack(sim, zone):
+    """How many acknowledged tokens no server outside that zone has."""
+    shown = {}
+    for row in events(sim, "ack"):
+        shown[row["session"]] = max(shown.get(row["session"], 0), row["position"] + len(row["tokens"]))
+    tables = [
+        machine.node.copies[0].table
+        for name, machine in sim.machines.items()
+        if sim.fleet.zone_of(name) != zone and 0 in machine.node.copies
+    ]
+    lacking = 0
+    for session, count in shown.items():
+        copies = filter(None, (table.get(bytes.fromhex(session)) for table in tables))
+        lacking += max(count - max((len(copy.tokens) for copy in copies), default=0), 0)
+    return lacking
+
+
+@pytest.mark.parametrize("kind", ["pause", "isolate"])
+@pytest.mark.parametrize("apart_s", [0, 0.5])
+@pytest.mark.parametrize("zones", ["XXYYZZ", "XXXYYYZZZ", "XXXYYY"])
+def test_every_token_is_saved_outside_the_primarys_zone_while_both_standbys_are_replaced(zones, apart_s, kind):
+    sim = running(4, servers=len(zones), stations=stations(zones))
+    _, first, second, *_ = sim.members()
+    repairs = [sim.faults.inject(kind, first)]
+    sim.run_for(apart_s)
+    repairs.append(sim.faults.inject(kind, second))
+    for _ in range(60):
+        sim.run_for(0.05)
+        assert outside_copies_lack(sim, "X") == 0
+    assert len(flowing(sim)) == 4
+    for repair in repairs:
+        repair()
+    sim.settle()
+    sim.conclude()
+
+
+def test_the_primarys_zone_is_lost_with_its_disks_just_after_both_standbys():
+    sim = running(4, servers=6, stations=stations("XXYYZZ"))
+    standbys, began_s = sim.members()[1:3], sim.now_s
+    repair = sim.faults.inject_into("power_loss", standbys)
+    sim.run_until(lambda: events(sim, "ack", began_s + 0.25), 2, "acks to go on")
+    sim.run_for(0.2)
+    return_of_the_zone = lose(sim, "X")
+    assert outside_copies_lack(sim, "X") == 0
+    repair()
+    return_of_the_zone()
+    sim.settle()
+    sim.conclude()
+
+
+@pytest.mark.parametrize("lost", "YZ")
+def test_acks_need_no_swap_to_go_on_without_a_standbys_zone(lost):
+    """That zone may have had etcd's leader, so the reserve stays beside the primary."""
+    sim = running(4, servers=6, stations=stations("XXYYZZ"))
+    heal = sim.store.cut_off(None)
+    repair = lose(sim, lost, "pause")
+    assert len(flowing(sim)) == 4
+    heal()
+    repair()
+    sim.settle()
+    sim.conclude()

@@ -1,7 +1,8 @@
 """Which servers a primary calls, which of them are late, and which the record should name.
 
 One more server than is listed gets every write. That reserve can replace a standby in one swap, lets acks skip a late
-standby, and shows which side is cut off when every listed standby falls silent.
+standby, and shows which side is cut off when every listed standby falls silent. Where the reserve shares the primary's
+zone, a spare outside it gets every write too. The record does not name that one until it replaces a standby.
 """
 
 from collections.abc import Callable, Iterable
@@ -13,7 +14,7 @@ from draftcell.protocol.peer import NO_PROCESS, Member, Record
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower, Stage
 from draftcell.replication.timing import ABSENT_S, FRESH_S, GIVE_UP_S, LATE_S, STOPPED_S
-from draftcell.zones import crowding, least_crowded
+from draftcell.zones import crowding, least_crowded, needs_spare, spread
 
 CATCH_UP_TRIPS = 4
 RESERVES = 1
@@ -27,6 +28,7 @@ class InSyncSet:
         self.late: list[str] = []
         self.preferred: list[str] = []  # as standbys
         self.joining: list[Member] = []  # awaited so that they can be listed
+        self.spare: Follower | None = None  # it keeps a copy outside the primary's zone (`zones.needs_spare`)
         self.fed: set[str] = set()  # they are sent sessions; any others are followed only if they are to be merged
         self.to_merge: list[str] = []
         self.last_resorts: list[str] = []  # they keep stalling, but no other server could check a token
@@ -61,6 +63,7 @@ class InSyncSet:
         sound = [follower for follower in self._answering if follower.stage != Stage.CALLING]
         needed = most if starved and self.all_silent(sound, now) else max(most - len(sound), 0)
         self._answering += starved[:needed]
+        passed_over = [*starved[needed:], *self._call_spare(now, follow)]
         self._judge(now)
         hopeful = [f for f in self._answering if f.name not in self.late or f.catching_up]
         site = next((record.site for record in records if record.site), ())
@@ -82,7 +85,7 @@ class InSyncSet:
             self.preferred += self._answering_at(site, now)[:1]
         # An ack that skips a standby needs the reserve that is named, and the store may be unable to name another.
         named = [member.name for record in records for member in record.backers]
-        spared = [each for each in starved[needed:] if each.name not in (context.candidates[0], *named)]
+        spared = [each for each in passed_over if each.name not in (context.candidates[0], *named)]
         others = (name for name, each in followers.items() if not (each.draining or each in spared))
         self.fed = {*listed, *self.preferred, *others}
         for name in to_merge:
@@ -115,8 +118,7 @@ class InSyncSet:
                     continue
             left.remove(name)
             follower = follow(name)
-            patience_s = ABSENT_S + context.longest_round_trip_s([name])
-            if follower.stage == Stage.CALLING and now - follower.heard_at > patience_s:
+            if self._absent(follower, now):
                 continue
             if follower.draining:
                 leaving.append(follower)
@@ -126,6 +128,33 @@ class InSyncSet:
             else:
                 self._answering.append(follower)
         return leaving, starved
+
+    def _call_spare(self, now: float, follow: Callable[[str], Follower]) -> list[Follower]:
+        """Follow a spare if one is needed. Returns the starved that were passed over.
+
+        It comes just after the standbys, so that it replaces one before the reserve does. A cell with a site disk has
+        none, since its acks may rest on the site alone.
+        """
+        context, taken = self._context, self._zones_taken()
+        self.spare = None
+        starved: list[Follower] = []
+        if context.site or not needs_spare(taken):
+            return starved
+        answering = [follower.name for follower in self._answering]
+        outside = [name for name in context.candidates if context.zone_of(name) != taken[0]]
+        for name in spread(context.me.name, outside, context.zone_of):
+            if name in answering or self._absent(follower := follow(name), now) or follower.draining:
+                continue
+            if not follower.starved:
+                self.spare = follower
+                self._answering.insert(context.standbys, follower)
+                break
+            starved.append(follower)
+        return starved
+
+    def _absent(self, follower: Follower, now: float) -> bool:
+        patience_s = ABSENT_S + self._context.longest_round_trip_s([follower.name])
+        return follower.stage == Stage.CALLING and now - follower.heard_at > patience_s
 
     def _wants_more(self, most: int, now: float) -> bool:
         """Neighbours fail together, so once the first are all silent, none that has yet to answer is waited for."""
@@ -235,11 +264,12 @@ class InSyncSet:
         """No ack can skip a standby while a silent reserve is named, so beside two standbys none is.
 
         Beside one it is named without its process, so that the record does not count on its copy.
+        The spare comes last, since it may be lost with a standby's zone just when the store cannot name another.
         """
         names = [member.name for member in members]
         others = [name for name in self._context.candidates if name not in names]
         answering = [f for f in self._answering if f.name in others and f.member is not None and f.lost_at is None]
-        best = min(answering, key=lambda follower: follower.name in self.late, default=None)
+        best = min(answering, key=lambda each: (each.name in self.late, each is self.spare), default=None)
         if best is not None and (best.name not in self.late or current is None or best.name != current.name):
             return best.member
         if current is not None and current.name in others:

@@ -225,7 +225,7 @@ class Primary:
                 follower.heard_at = min(follower.heard_at + elapsed_s, now)
         self._calm = self.calm(now)
         if not self._calm:
-            self._streams.pace(None, now)
+            self._streams.pace((), now)
         if reviewing := self._review_due(now):
             self._review(now)
         if self.serving(now) and self.occupant.open and not paused:
@@ -247,7 +247,13 @@ class Primary:
                 self._streams.beat(now)
             else:
                 self.write([])
-        self._streams.pace(self.membership.record.reserve if self._calm else None, now)
+        self._streams.pace(self._unawaited() if self._calm else (), now)
+
+    def _unawaited(self) -> list[Member]:
+        """The processes that get every write, though no ack of a calm cell waits for them."""
+        record, spare = self.membership.record, self.in_sync.spare
+        members = record.reserve, spare.member if spare else None
+        return [member for member in members if member is not None and member not in record.standbys]
 
     def _review_due(self, now: float) -> bool:
         """Followers and record are reviewed at every tick while anything is amiss, and seldom once all is settled."""

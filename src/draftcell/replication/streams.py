@@ -10,6 +10,7 @@ A cell that has lost all of its standbys does not wait for a new one to take the
 session whole, and counts its confirmations **early**. Until it has the rest, that process is of no use to a takeover.
 """
 
+from collections.abc import Collection
 from functools import partial
 from math import inf
 from typing import Protocol
@@ -62,7 +63,7 @@ class Streams:
         self._table = primary.table
         self._told_lines, self._told_waits = primary.table.lines, primary.table.waits
         self._syncs = 0
-        self._unhurried: Member | None = None
+        self._unhurried: Collection[Member] = ()
         self._hurried: set[Member | None] = set()  # that were counted early, and still lack the archive
         self._complete = False  # the primary has inherited everything
 
@@ -93,15 +94,15 @@ class Streams:
             elif follower.catch_up is not None:
                 self._context.send(follower.name, peer.Beat(self._context.cell, self._primary.epoch))
 
-    def pace(self, reserve: Member | None, now: float) -> None:
-        """No ack is waiting for that process, so it is sent several writes as one. A slow link could do the same."""
-        self._unhurried = reserve
+    def pace(self, unawaited: Collection[Member], now: float) -> None:
+        """No ack is waiting for those processes, so they get several writes as one. A slow link could do the same."""
+        self._unhurried = unawaited
         for follower in self._in_sync.followers.values():
             if follower.unsent is not None and not self._may_wait(follower, now):
                 self._send_now(follower, follower.unsent, now)
 
     def _may_wait(self, follower: Follower, now: float) -> bool:
-        return follower.confirming and follower.member == self._unhurried and now < follower.sent_at + UNHURRIED_S
+        return follower.confirming and follower.member in self._unhurried and now < follower.sent_at + UNHURRIED_S
 
     def _send(self, follower: Follower, write: peer.Write, now: float) -> None:
         if (unsent := follower.unsent) is not None:
