@@ -1,8 +1,14 @@
 """An app's token function that fails or hangs for a while."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 from client.scripted import SERVERS, World
+from client.stub_cell import in_loop
 from client.test_links import REQUEST, A, B, ack, status
+
+from draftcell.client import find_station
 
 
 class Backend:
@@ -137,3 +143,33 @@ def test_a_token_that_no_link_waited_for_is_not_kept():
     world.wait(600)
     calls[1][0]("new")
     assert [message["credential"] for message in world.sent] == ["new"]
+
+
+def test_a_reply_that_has_not_begun_greets_a_server_soon_after_the_function_has_stopped_hanging():
+    backend = Backend()
+    world = World([A], backend)
+    backend.clock, backend.fetch = world.clock, lambda done, failed: None
+    world.ask(REQUEST)
+    world.wait(3000)
+    del backend.fetch
+    assert greeted_within(world, 1300) == {A}
+
+
+@in_loop
+async def test_a_station_is_asked_for_on_the_first_link_though_the_first_call_hangs():
+    calls, sent = [], asyncio.Event()
+
+    async def token():
+        calls.append("call")
+        if calls.count("call") == 1:
+            await asyncio.Event().wait()
+        return "ada"
+
+    def dial(url, receiver):
+        calls.append("dial")
+        return SimpleNamespace(send=lambda data: sent.set(), close=lambda: None)
+
+    finding = asyncio.create_task(find_station(A, "", token, network=SimpleNamespace(dial=dial)))
+    await sent.wait()
+    finding.cancel()
+    assert calls == ["dial", "call", "call"]

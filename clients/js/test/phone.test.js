@@ -608,3 +608,39 @@ test("a reply that has begun outlasts a long tunnel, in which no token can be fe
   const { url } = script.dialled.at(-1);
   await script.run(status(url), admit(url), ack(url, 1, [11]), { check: "tokens", final: [10, 11] });
 });
+
+const BY_PRIMARY = "denied: the token has expired (says the primary)";
+
+for (const [kind, credential] of Object.entries({ string: "ada", function: () => "ada" })) {
+  test(`the primary's denial of a ${kind} is final, and no other server is dialled`, async (t) => {
+    const script = new Script(t, undefined, credential);
+    await script.run(ASK, dials(A), close(A, BY_PRIMARY), outcome("denied"), { check: "no dial", within_ms: 3000 });
+  });
+}
+
+for (const [answer, is] of [
+  [status(A), "running"],
+  [close(A, BY_PRIMARY), "denied"],
+]) {
+  test(`a function has one chance to give another token, and the reply is then ${is}`, async (t) => {
+    let calls = 0;
+    const script = new Script(t, undefined, () => `token ${calls++}`);
+    await script.run(ASK, close(A, BY_PRIMARY), wait(500), outcome("running"), answer, outcome(is));
+    assert.deepEqual(
+      script.dialled.map(({ url }) => url),
+      [A, A],
+    );
+  });
+}
+
+test("a reply that has begun outwaits a primary with a wrong date", async (t) => {
+  const move = { do: "move", servers: [B], cell: 1 };
+  await new Script(t).run(...admitted(), ack(A, 0, [10]), move, close(B, BY_PRIMARY), wait(3000), outcome("running"));
+});
+
+test("a token function that hangs is called again for a reply that has not begun", async (t) => {
+  let calls = 0;
+  const script = new Script(t, undefined, () => (calls++ === 0 ? new Promise(() => {}) : "ada"));
+  await script.run(ASK, wait(1300));
+  assert.equal(script.sockets.get(A).hello?.credential, "ada");
+});

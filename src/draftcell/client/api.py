@@ -304,6 +304,7 @@ class Client:
     `locate` gives a cell's present servers and number, or its successor's. It is called when no known server answers.
     `remember` is the folder in which a later run of the app finds where its replies are: True for the usual one.
     A `wired` client saves the CPU that others spend to notice within a second that their radio has dropped out.
+    It also gives a silent server only a second before it dials the next.
     A process with many clients can give them one `clock`, whose timers cost less than the event loop's.
     """
 
@@ -404,6 +405,11 @@ class Client:
         """The URL of the server in use, or None while the phone is looking for one."""
         line = self._phone.links.primary
         return None if line is None else line.url
+
+    @property
+    def known_servers(self) -> list[str]:
+        """Those that it was given, beginning with the last known primary. A later client dials in that order."""
+        return self._phone.links.likeliest_first
 
     def ask(
         self, request: Request, *, new: bool = False, seat_within_s: float = math.inf, wording: Wording | None = None

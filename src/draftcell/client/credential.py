@@ -17,6 +17,10 @@ TokenSource = Callable[[], str | Awaitable[str]]
 def check_credential(credential: str) -> str:
     if not isinstance(credential, str) or not 0 < len(credential) <= MAX_CREDENTIAL_CHARS:
         raise ValueError(f"a credential must have from 1 to {MAX_CREDENTIAL_CHARS} characters")
+    try:
+        credential.encode()
+    except UnicodeError:
+        raise ValueError("a credential must be valid Unicode") from None
     return credential
 
 

@@ -110,6 +110,7 @@ class Phone:
         )
         self._no_drafting = partial(NoDrafting, clock, DraftingPace())
         self._ticket = 0
+        self._renewed = False  # the primary has denied a token in this search, and the app's function was asked again
         self._latest: PhoneSession | None = None
         self._places = Places(clock, storage)
         self.links = self._link_to(servers, cell)
@@ -233,7 +234,7 @@ class Phone:
         self.cancel()
 
     def greet(self, line: ServerLink, give_up: Callable[[str], object]) -> None:
-        """A call of the app's function may hang, or only be slow. So it is not given up, but a reply that waits for it
+        """A call of the app's function may hang, or only be slow. So it is not given up, but a phone that waits for it
         makes further calls beside it. The first token to come is sent, and only the first call can fail the link.
         """
         credential = self._credential
@@ -253,7 +254,7 @@ class Phone:
     def _fetch_again(self, line: ServerLink, source: Renewable) -> None:
         if line in self.links.ungreeted:
             self._clock.call_at(self._clock.time() + REDIAL_S, partial(self._fetch_again, line, source))
-            if self._begun and self.links.primary is None:
+            if self.links.searching:
                 source.fetch(self._greet_with, lambda _: None)
 
     def _greet_with(self, token: str) -> None:
@@ -261,7 +262,7 @@ class Phone:
         self._places.greeted_with(token)
         hello = encode(Hello(VERSION, self.cell, token, self._tokenizer, self.quoter.prefixes.version, True))
         for line in self.links.ungreeted:
-            line.greeted, line.prefixes = True, self.quoter.prefixes
+            line.greeted, line.token, line.prefixes = True, token, self.quoter.prefixes
             line.link.send(hello)
         if session := self.session:
             session.greeted()
@@ -304,7 +305,7 @@ class Phone:
         return False
 
     def switched(self) -> None:
-        self.denial = None
+        self.denial, self._renewed = None, False
         if (primary := self.links.primary) is not None and primary.status is not None:
             self._places.served_by(primary.status.fleet)
         self.quoter.prefixes = self.links.prefixes(self.quoter.prefixes) or self.quoter.prefixes
@@ -333,8 +334,29 @@ class Phone:
         else:
             self._deny(reason, self.links.all_deny or (by_primary and not renewable))
 
+    def denied_hello(self, reason: str, token: str) -> None:
+        """No other server can let in a token that the primary denies. So the app's function has one chance to give
+        another. A reply that has begun is worth waiting for a failover, or for the primary's date to be put right.
+        """
+        source = self._credential
+        if self._begun:
+            self.denied(reason, True)
+            return
+        self.links.rest()
+        if isinstance(source, str) or self._renewed or not reason.startswith(TOKEN_DENIED):
+            self._deny(reason, True)
+            return
+
+        def fetched(again: str) -> None:
+            if again == token and self._renewed and self.links.searching and not self._begun:
+                self._deny(reason, True)
+
+        self._deny(reason, False)
+        self._renewed = True
+        source.fetch(fetched, lambda _: fetched(token))
+
     def token_changed(self) -> None:
-        self.denial = None
+        self.denial, self._renewed = None, False
         self.links.token_changed()
 
     @property
@@ -343,6 +365,7 @@ class Phone:
 
     def _deny(self, reason: str, final: bool) -> None:
         self.denial, self.denial_is_final = reason, final
+        self._renewed = self._renewed and not final
         if final and (session := self.session):
             session.end(DeniedError(reason))
 

@@ -5,7 +5,8 @@ import logging
 import random
 import re
 import ssl
-from contextlib import closing
+from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -22,7 +23,7 @@ from draftcell.models.load import PLUGIN, STAND_IN, TEXT_FOLDER, load_text, text
 from draftcell.models.ngrams.table import NgramTable
 from draftcell.models.text import Text
 from draftcell.net.websocket import WebSocketNetwork
-from draftcell.ports import Network
+from draftcell.ports import Link, Network
 from draftcell.protocol.limits import MAX_STATION_CHARS
 from draftcell.protocol.phone import DENIED, VERSION, Find, Found, encode
 
@@ -141,14 +142,27 @@ class _Enquiry:
 
     def __init__(self) -> None:
         self._outcomes = asyncio.Queue[Found | str]()
+        self._asked = False
 
     async def make(self, network: Network, url: str, station: str, tokens: Renewable) -> Found | str:
         with closing(network.dial(url, self)) as link:
-            tokens.fetch(lambda token: link.send(encode(Find(VERSION, station, token))), self.closed)
-            try:
-                return await asyncio.wait_for(self._outcomes.get(), OPEN_WITHIN_S)
-            except TimeoutError:
-                return "no answer in time"
+            find = partial(self._find, link, station)
+            tokens.fetch(find, self._lacks_token)
+            for _ in range(round(OPEN_WITHIN_S / REDIAL_S)):
+                with suppress(TimeoutError):
+                    return await asyncio.wait_for(self._outcomes.get(), REDIAL_S)
+                if not self._asked:  # the app's function may hang, so it is called again beside the first call
+                    tokens.fetch(find, lambda _: None)
+            return "no answer in time"
+
+    def _find(self, link: Link, station: str, token: str) -> None:
+        if not self._asked:
+            self._asked = True
+            link.send(encode(Find(VERSION, station, token)))
+
+    def _lacks_token(self, reason: str) -> None:
+        if not self._asked:
+            self.closed(reason)
 
     def received(self, data: bytes) -> None:
         try:

@@ -465,6 +465,7 @@ ToPhone = Status | Prefixes | Answer | Kept | Posted
 
 # A server that closes a link because dialling again cannot help starts its reason with this.
 DENIED = "denied: "
+BY_PRIMARY = " (says the primary)"  # ends the serving primary's denial of a hello, since no other server can help then
 REVOKED = "the token has been revoked"
 
 encode = msgspec.msgpack.Encoder().encode
