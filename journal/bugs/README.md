@@ -51,7 +51,6 @@ These known issues have no file here, and are recorded where they were found:
 | [A cell of long replies outgrew its budget, and shut the cell of its heir](full-cell-shuts-its-heir.md) | partly fixed | the tester of the budget. More was found by the tester of that fix. |
 | [Planned moves and drains left terms out of the budget](planned-moves-over-budget.md) | partly fixed | the review of 0.3.0 |
 | [A swamped server hands over just after it has admitted riders](handover-before-a-first-token.md) | open | a test |
-| [An idle link between servers stays clogged after a cut](idle-link-stays-clogged.md) | open | `chaos` |
 | [Seeds of `chaos` that still fail](seeds-that-still-fail.md) | partly fixed | `chaos` |
 | [A device with no token could stall a cell, or keep weak phones out](strangers-stall-a-cell.md) | partly fixed | the review of 0.3.0 |
 | [Riders who moved into a full cell waited for a seat](train-into-a-full-cell.md) | partly fixed | the review of 0.3.0 |
@@ -69,6 +68,7 @@ These known issues have no file here, and are recorded where they were found:
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
+| [An idle link between servers stays clogged after a cut](idle-link-stays-clogged.md) | fixed | `chaos` |
 | [Tokens were lost with the primary's zone, just after both standbys](zone-lost-after-both-standbys.md) | fixed | a tester of saved state |
 | [A spare kept expired text while etcd was down](spare-keeps-expired-text.md) | fixed | a tester of disks |
 | [A start trusted files that had never been synced](start-trusts-unsynced-files.md) | fixed | a tester of disks |

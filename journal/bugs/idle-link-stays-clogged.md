@@ -1,6 +1,6 @@
 # An idle link between servers stays clogged after a cut
 
-State: open
+State: fixed
 
 Found by: `chaos`
 
@@ -21,4 +21,8 @@ After the repair, new messages waited behind the old ones until the 2 s had pass
 | --- | --- |
 | Echo the last message of every burst | Not tried. It adds a message to every burst, and such an echo would pass for a long round trip. |
 | Close every quiet link with unechoed messages when any link times out | Not tried. A server on the sound side of a cut may have no link that times out. |
-| A link that has been quiet for 2 s with unechoed messages has 0.3 s and a round trip for its next echo | The script's call gets through within 0.8 s, and the seed passes, as do `tests/sim`, `tests/core` and `tests/replication`. A peer that pauses for 0.3 s just then costs a needless dial. It has not run on real servers. |
+| **A link that has been quiet for 2 s with unechoed messages has 0.3 s and a round trip for its next echo** | Chosen (`cell/peers.py`). The script's call gets through within 0.8 s. |
+
+## What it cost
+
+A peer that pauses for 0.3 s just as such a link is used again costs a needless dial. The clog itself was shown only in the simulator, which models TCP's retries.
