@@ -12,6 +12,7 @@ for at most how many seconds of service it had been left alone.
 - `erased-on-a-fork`: they went on from `forked`, and erased a rider whose reply on c has a later second.
 - `blanked`: of b130ed3. While c was dead, a and b began again at second 0, with blank disks and an older record.
 
+Each moment of efa200ca has a reply that it spared from an erasure which came late, and one that it did not.
 860d88a had no `erase`, and only 6b1ba53 has lines. `formatN.tar.gz` are single moments, made by 6b1ba53's `record.py`.
 """
 
@@ -60,6 +61,21 @@ def ask(phone, fate, length, until_tokens=None, then=lambda: None, count=3):
     asyncio.run(ride())
 
 
+def erase_late(phone, age_s):
+    """As efa200ca's command tells the servers of an erasure that the store has had for so long."""
+    from draftcell.admin.client import AdminClient
+    from draftcell.sessions.erasures import new_id
+
+    async def tell():
+        body = json.dumps({"phone": phone, "id": new_id(time.time() - age_s, 1).hex(), "age_s": age_s}).encode()
+        async with AdminClient(fleet.settings) as admin:
+            for server in fleet.settings.servers:
+                async with admin.request("POST", server, "/erase", 30, body):
+                    pass
+
+    asyncio.run(tell())
+
+
 def stop(names="abc", number=signal.SIGKILL):
     for name in names:
         fleet.servers[name].process.send_signal(number)
@@ -92,7 +108,12 @@ def live():
     ask("rider", "archived", 12)
     ask("leaver", "left", 400, 20)
     ask("gone", "archived", 12, count=2)
+    if COMMIT == "efa200ca":
+        ask("late", "erased", 12, count=1)
     time.sleep(18)
+    if COMMIT == "efa200ca":
+        ask("late", "spared", 12, count=1)
+        erase_late("late0", age_s=10)
     ask("rider", "finished", 12)
     ask("rider", "running", 600, 300, then=stop)  # past the first compaction
     keep("killed")

@@ -24,9 +24,9 @@ from draftcell.lab.cluster.processes import Children, Ports
 from draftcell.protocol.phone import Request, session_id
 from draftcell.settings import CellSettings, Fleet, ModelSettings
 
-UNEVEN = [f"{commit}/uneven" for commit in ("7c6e92c", "b130ed3", "6b1ba53", "8abbf692", "dbc1ef66")]
+UNEVEN = [f"{commit}/uneven" for commit in ("7c6e92c", "b130ed3", "6b1ba53", "8abbf692", "dbc1ef66", "efa200ca")]
 FORKS = ["b130ed3/blanked", "6b1ba53/forked", "6b1ba53/erased-on-a-fork"]
-COMMITS = "860d88a", "7c6e92c", "b130ed3", "6b1ba53", "8abbf692", "dbc1ef66"
+COMMITS = "860d88a", "7c6e92c", "b130ed3", "6b1ba53", "8abbf692", "dbc1ef66", "efa200ca"
 PLAIN = [f"{commit}/{end}" for commit in COMMITS for end in ("killed", "stopped")]
 CHANGES = {"mkdir", "write", "pwrite", "ftruncate", "fsync", "fdatasync", "rename", "replace", "unlink", "rmdir"}
 KILLED = 9

@@ -111,8 +111,8 @@ def test_old_phones_ride_through_an_upgrade_without_a_dead_server_which_then_ret
     assert goes_on(fleet)
 
 
-@pytest.mark.parametrize("old_python", ["dbc1ef66"], indirect=True)
-def test_phones_of_0_6_ride_through_an_upgrade_and_a_failover(fleet):
+@pytest.mark.parametrize("old_python", ["dbc1ef66", "efa200ca"], indirect=True)
+def test_phones_of_0_6_and_0_7_ride_through_an_upgrade_and_a_failover(fleet):
     def replies():
         return [json.loads(line) for line in fleet.log("phones").split("\n")[:-1]]
 
@@ -188,6 +188,23 @@ def test_no_old_server_starts_on_a_converted_folder_though_the_store_is_restored
         assert words in fleet.old_refusal("a")
         assert before.items() <= contents(fleet.folder / "a").items()
     store.write_bytes(snapshot)
+    for name in "abc":
+        fleet.start(name)
+    assert goes_on(fleet)
+
+
+@pytest.mark.parametrize("old_python", ["dbc1ef66", "efa200ca"], indirect=True)
+def test_no_server_of_0_6_or_0_7_starts_on_an_upgraded_folder_though_the_store_is_restored_or_silent(fleet):
+    snapshot = (store := fleet.folder / "records.sqlite").read_bytes()
+    fleet.upgrade("abc")
+    fleet.settled("a")
+    fleet.stop("abc")
+    before = contents(fleet.folder / "a")
+    store.write_bytes(b"garbage" * 100)
+    assert "upgrade draftcell, and keep the folder" in fleet.old_refusal("a")
+    store.write_bytes(snapshot)
+    fleet.old_refusal("a")
+    assert before.items() <= contents(fleet.folder / "a").items()
     for name in "abc":
         fleet.start(name)
     assert goes_on(fleet)

@@ -31,6 +31,7 @@ CONVERTING = "converting"  # an empty file, while the old files are still those 
 def convert(folder: Path, retention_s: int, engine: int = NOBODY) -> None:
     """`engine` is the one that made its sessions."""
     layout.refuse_later_formats(folder)
+    layout.raise_format(folder)
     under_way = folder / CONVERTING
     if not (old := layout.old_files(folder)):
         if under_way.exists():
@@ -39,7 +40,7 @@ def convert(folder: Path, retention_s: int, engine: int = NOBODY) -> None:
     if layout.is_converted(folder):
         if not under_way.exists() and any(map(_may_hold_text, old)):
             raise UserError(
-                f"{folder} has the files of two data folders, so move one's away. One has {layout.MARKER} and cell-*; "
+                f"{folder} has the files of two data folders, so move one's away. One has format-* and cell-*; "
                 f"the other has {layout.SQLITE}* and sessions-*"
             )
     else:
@@ -91,6 +92,7 @@ def _add_erasures(path: Path, packed: bytes) -> None:
 
 
 def _delete_drafts(folder: Path) -> None:
-    (folder / layout.MARKER).unlink(missing_ok=True)
+    for name in layout.MARKER, layout.EARLIER_MARKER:
+        (folder / name).unlink(missing_ok=True)
     for cell in layout.cells_in(folder):
         delete(layout.cell_folder(folder, cell))

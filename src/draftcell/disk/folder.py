@@ -241,6 +241,8 @@ class DataFolder:
         while not self._closing.wait(LOOK_FOR_ROOM_EVERY_S):
             with suppress(OSError):
                 delete_set_aside(self.path, retention_s, retention_s, self.knows_erasures())
-            if not is_full(self.path):
-                self._room.set()
-                return
+            with suppress(OSError):
+                if not is_full(self.path):
+                    layout.mark_format(self.path)
+                    self._room.set()
+                    return

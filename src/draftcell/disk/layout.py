@@ -8,9 +8,10 @@ from pathlib import Path
 from draftcell.disk.files import look, sync, write_durably
 from draftcell.errors import UserError
 
-FORMAT = 3
+FORMAT = 4
 ERASURES = "erasures"
 MARKER = f"format-{FORMAT}"  # an empty file, so that no flipped bit changes the format
+EARLIER_MARKER = "format-3"  # its files are read as they are, but its releases cannot read all that is written now
 SQLITE = "entries.sqlite"  # formats 1 and 2 kept their number here, and now it holds nothing else
 NOTICE_BYTES = 512  # no file of those formats was so short
 OLD_FILES = (f"{SQLITE}-*", "sessions-*", "last-write")
@@ -37,7 +38,7 @@ def session_files(folder: Path) -> list[Path]:
 
 def is_converted(folder: Path) -> bool:
     """Whether any old files are only leftovers."""
-    return (folder / MARKER).exists() and bool(cells_in(folder))
+    return any((folder / name).exists() for name in (MARKER, EARLIER_MARKER)) and bool(cells_in(folder))
 
 
 def refuse_later_formats(folder: Path) -> None:
@@ -51,6 +52,13 @@ def refuse_later_formats(folder: Path) -> None:
 def mark_format(folder: Path) -> None:
     if not (folder / MARKER).exists():
         (folder / MARKER).touch(0o600)
+        sync(folder)
+
+
+def raise_format(folder: Path) -> None:
+    """A rename takes no room on most file systems. Where it fails, `mark_format` comes before the first write."""
+    with suppress(OSError):
+        (folder / EARLIER_MARKER).rename(folder / MARKER)
         sync(folder)
 
 
