@@ -22,9 +22,6 @@ class Clock(Protocol):
     def date(self) -> float:
         """Seconds since 1970. It may be wrong, and may jump."""
 
-    def boot(self) -> tuple[str, float]:
-        """A name for this boot of the machine, and the `time` at which it began. The name is empty if unknown."""
-
     def cpu_s(self) -> float:
         """Seconds for which this process has computed."""
 
@@ -166,10 +163,11 @@ class Reading(NamedTuple):
     era: str  # differs between two answers if the store may have been restored in between
     puts: int | None  # how often anyone has written the record; None if a write by hand would begin a new era
     erasure_sums: bytes = b""  # of the store's erasures at that moment
+    date: float | None = None  # the store's as it answered, perhaps rounded down to a whole second
 
     def of_record(self) -> "Reading":
         """The part that a swap compares."""
-        return self._replace(erasure_sums=b"")
+        return self._replace(erasure_sums=b"", date=None)
 
 
 class StoredErasures(NamedTuple):
@@ -181,7 +179,6 @@ class ErasureWrite(NamedTuple):
     packed: bytes
     old_sums: bytes | None
     sums: bytes
-    ages_s: tuple[tuple[bytes, float], ...] = ()  # at least, of some of those. The store counts on from there.
 
 
 class Records(Protocol):
@@ -208,9 +205,6 @@ class RecordsAndErasures(Records, Protocol):
     def read_erasures(
         self, parts: list[int], done: Callable[[StoredErasures], object], failed: Callable[[str], object]
     ) -> None: ...
-
-    def read_ages(self, erasures: list[bytes], done: Callable[[dict[bytes, float]], object]) -> None:
-        """The seconds since each was recorded, at least: 0 if the store cannot tell, and none if its call failed."""
 
     def write_erasures(
         self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]

@@ -12,7 +12,6 @@ the two primaries do not reach each other, both cells' other candidates carry th
 from collections import deque
 from collections.abc import Callable
 from functools import partial
-from math import inf
 
 from msgspec.structs import replace
 
@@ -149,9 +148,6 @@ class Departures:
             answer.piece = None  # it may have been erased meanwhile
         elif answer.piece is not None:
             answer.host = service.scheduler.placement.checker(session.id, context.me.name, self._resources.fleet.lend)
-            age_s = context.copy.births.age_s(answer.piece.born)
-            answer.age_s = age_s if age_s < inf else None
-            answer.aged_on = context.clock.date()
             own = [context.me.name] * (session.engine == self._resources.prefill.engine)
             answer.verifiers = [*own, *(helper.name for helper in service.engines.verifiers(session.engine))][:NAMED]
         if fetch.detour and fetch.asker not in ("", sender):

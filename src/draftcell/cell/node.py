@@ -10,8 +10,7 @@ from msgspec.structs import replace
 from draftcell import __version__
 from draftcell.cell.cell import Cell
 from draftcell.cell.editions import EditionLinks
-from draftcell.cell.erasures.ages import AgeExchange
-from draftcell.cell.erasures.dating import Dating
+from draftcell.cell.erasures.dates import DateTelling
 from draftcell.cell.erasures.kept import KeptErasures
 from draftcell.cell.erasures.links import ErasureLinks
 from draftcell.cell.erasures.store import ErasureStore
@@ -49,7 +48,6 @@ from draftcell.protocol import peer
 from draftcell.protocol.access import Tokens
 from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
 from draftcell.protocol.engines import EngineProfile
-from draftcell.protocol.erasures import Ages, AskAges
 from draftcell.protocol.greeting import VERSION, Greeting
 from draftcell.protocol.lending import Borrow, Foresee, Lent, Need, Offer, Prefilled, Rank, Stock, Strain, Warm
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S
@@ -67,7 +65,7 @@ from draftcell.verifier.shared import SharedVerifier, SliceRunner
 
 STREAMED = {peer.Write, peer.Beat, peer.Confirm}  # most messages are, so they are looked for first
 # Any other message brings a quick tick.
-ROUTINE = {*STREAMED, Borrow, Lent, Warm, Stock, Prefilled, AskAges, Ages}
+ROUTINE = {*STREAMED, Borrow, Lent, Warm, Stock, Prefilled}
 
 
 class Node:
@@ -101,14 +99,13 @@ class Node:
         self._former = former or FormerCandidates()
         self._earlier: dict[int, Lasting] = {}  # kept while a cell is out of the fleet file, which is no break
         self.copies = StoredCopies(disk, clock, fleet.retention_s, self.erasures)
-        self.records = ErasureStore(self.erasures, self.copies, records, clock, start)
+        self.records = ErasureStore(self.erasures, self.copies.dates, records, clock, start)
         self.erasures.listeners.append(self._erase)
         greeting = Greeting(VERSION, self.me, verifier.fingerprint, release=__version__)
         greeting.workers, greeting.worker = worker
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
-        self._ages = AgeExchange(self.me, self.copies, self.records, self._send)
-        self.dating = Dating(self.erasures, self.copies, self.records, self._peers)
-        self._erasure_links = ErasureLinks(self.erasures, self._peers, self.dating, self._ages)
+        self._date_telling = DateTelling(name, self.copies, self._send)
+        self._erasure_links = ErasureLinks(self.erasures, self._peers, self.copies.dates)
         self.editions = EditionLinks(self._peers)
         self._removals = Removals(name, self.copies, self._peers)
         self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
@@ -354,20 +351,14 @@ class Node:
 
     def _erase(self, new: bytes) -> None:
         names = owners(new)
-        spared = {number: copy.table.name_erasures(names) for number, copy in self.copies.items()}
-        saved = self.erasures.save(new, after_writes=sum(map(bool, spared.values())))
         self._pulse.rouse()
-        for number, later in spared.items():
-            copy = self.copies[number]
+        for number, copy in self.copies.items():
             service = self.cells[number].service if number in self.cells else None
             if service is None:
-                copy.erase(names, later)
+                copy.erase(names)
             else:
                 service.session_manager.erasing(self._clock.time())
-                self.copies.erased += len(copy.erase(names, later))
-                service.session_manager.spared(later)
-            if later:
-                copy.after_sync(saved)
+                self.copies.erased += len(copy.erase(names))
         self.logbook.erase(names)  # last, since stopping a reply closes its record
 
     # From the pulse.
@@ -394,10 +385,9 @@ class Node:
 
     def tick(self, now: float, elapsed_s: float) -> None:
         self._peers.tick(now, elapsed_s)
-        self.dating.tick(now)
         self._erasure_links.tick(now)
         self.records.tick(now)
-        self._ages.tick(now)
+        self._date_telling.tick(now)
         self._sought.tick(now, self.resources.fleet.retention_s)
         self._listener.tick(now, elapsed_s)
         self._probes.tick(now, self.cells, self.resources.fleet)
@@ -514,8 +504,6 @@ class Node:
             resources.loop.wake()
             if self.lender.waiting:
                 self._pulse.dispatch_soon()
-        elif isinstance(message, (AskAges, Ages)):
-            self._ages.receive(sender, message)
         elif isinstance(message, peer.Carried):
             for name in message.to:
                 self._send(name, message.message)

@@ -7,14 +7,11 @@ import secrets
 import sys
 import time
 from collections.abc import Iterable
-from contextlib import suppress
-from math import inf
 
 import msgspec
-from msgspec.structs import replace
 
-from draftcell import __version__
 from draftcell.admin.client import AbsentError, AdminClient, AdminError
+from draftcell.admin.dating import Dating
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds
 from draftcell.editions.current import current_fleet
 from draftcell.editions.edition import Edition, FleetFile
@@ -23,7 +20,8 @@ from draftcell.protocol.admin import ERASE_WITHIN_S, ERASURE_ID, Erased, Erasure
 from draftcell.protocol.greeting import UNNAMED_RELEASE
 from draftcell.records.client import opened
 from draftcell.records.store import ANSWER_WITHIN_S, LINEAGE, StoreError
-from draftcell.sessions.erasures import CLOCK_RATE, new_id, owner, writes
+from draftcell.sessions.births import new_id
+from draftcell.sessions.erasures import owner, writes
 from draftcell.settings import Fleet, ServerSettings, edition_number
 
 RETRY_S = 0.5
@@ -52,18 +50,40 @@ def erase(phone: str, /, *, id: str | None = None, fleet: FleetPath = LOCAL_FLEE
         raise UserError("PHONE: give the name that is in the rider's tokens")
     if id is not None and not re.match(ERASURE_ID, id):
         raise UserError("--id: give the 16 characters that the unfinished run printed")
-    settings, erasure = current_fleet(fleet), Erasure(phone, id or new_id(time.time(), secrets.randbits(63)).hex())
-    sys.exit(asyncio.run(_erase(FleetFile(fleet), settings, erasure, time.monotonic() + timeout_s)))
+    dating = None if id else Dating(phone)  # before anything that may be slow
+    sys.exit(asyncio.run(_run(FleetFile(fleet), current_fleet(fleet), Erasure(phone, id or ""), dating, timeout_s)))
 
 
-async def _erase(file: FleetFile, fleet: Fleet, erasure: Erasure, deadline: float) -> int:
+async def _run(file: FleetFile, fleet: Fleet, erasure: Erasure, dating: Dating | None, timeout_s: float) -> int:
+    """A new erasure gets its id once another machine has given the date, and nothing is erased before then."""
+    deadline = time.monotonic() + timeout_s
+    async with AdminClient(fleet) as admin:
+        if dating is None:
+            _check_releases((await admin.statuses(fleet.servers)).values())
+            return await _erase(admin, file, fleet, erasure, deadline, store_failure="")
+        while True:
+            _check_releases(await dating.ask(admin, fleet))
+            if dating.answered:
+                break
+            if time.monotonic() > deadline:
+                why = [f"the record store has not taken the erasure: {dating.store_failure}", *dating.failures]
+                print(*why, "Nothing was erased, so run the command again", sep="\n", file=sys.stderr)
+                return 1
+            await asyncio.sleep(RETRY_S)
+        erasure = Erasure(erasure.phone, new_id(dating.date, secrets.randbits(63)).hex())
+        return await _erase(admin, file, fleet, erasure, deadline, dating.store_failure)
+
+
+async def _erase(
+    admin: AdminClient, file: FleetFile, fleet: Fleet, erasure: Erasure, deadline: float, store_failure: str
+) -> int:
+    """If the store has just failed, the servers are told before it is tried again."""
     answers: dict[str, Erased] = {}
     failures: dict[str, AdminError] = {}
     servers, editions = {each.name: each for each in fleet.servers}, {fleet.edition}
+    body = msgspec.json.encode(erasure)
 
     async def tell(server: ServerSettings) -> None:
-        ours = getattr(statuses.get(server.name), "release", __version__) == __version__  # 0.5.0 refuses an age
-        body = msgspec.json.encode(replace(erasure, age_s=max(time.monotonic() - made_at, 0.0)) if ours else erasure)
         try:
             async with admin.request("POST", server, "/erase", ERASE_WITHIN_S + 2, body) as response:
                 answer = msgspec.json.decode(await response.read(), type=Erased)
@@ -76,24 +96,21 @@ async def _erase(file: FleetFile, fleet: Fleet, erasure: Erasure, deadline: floa
         except AdminError as error:
             failures[server.name] = error
 
-    unrecorded, packed = "it has not been asked", owner(erasure.phone) + bytes.fromhex(erasure.id)
-    async with AdminClient(fleet) as admin:
-        _check_releases((statuses := await admin.statuses(fleet.servers)).values())
-        print(f"erasure {erasure.id}", flush=True)
-        made_at = inf  # it counts from when the store has it. Servers would differ over an earlier time.
-        while True:
-            if unrecorded:
-                unrecorded, age_s = await _record(fleet, packed)
-                made_at = inf if unrecorded else time.monotonic() - age_s
-            await asyncio.gather(*(tell(each) for name, each in servers.items() if unrecorded or name not in answers))
-            while added := [each for name, each in servers.items() if name not in answers and name not in failures]:
-                await asyncio.gather(*map(tell, added))
-            if any(answer.recorded for answer in answers.values()):  # this machine need not reach the store itself
-                unrecorded = ""
-            left = [failures[name] for name in servers if name not in answers]
-            if not (unrecorded or left) or time.monotonic() > deadline:
-                break
-            await asyncio.sleep(RETRY_S)
+    packed = owner(erasure.phone) + bytes.fromhex(erasure.id)
+    print(f"erasure {erasure.id}", flush=True)
+    unrecorded = store_failure or await _record(fleet, packed)
+    while True:
+        await asyncio.gather(*(tell(each) for name, each in servers.items() if unrecorded or name not in answers))
+        while added := [each for name, each in servers.items() if name not in answers and name not in failures]:
+            await asyncio.gather(*map(tell, added))
+        if any(answer.recorded for answer in answers.values()):  # this machine need not reach the store itself
+            unrecorded = ""
+        left = [failures[name] for name in servers if name not in answers]
+        if not (unrecorded or left) or time.monotonic() > deadline:
+            break
+        await asyncio.sleep(RETRY_S)
+        if unrecorded:
+            unrecorded = await _record(fleet, packed)
     sessions = sum(answer.sessions for answer in answers.values())
     print(f"sessions erased: {sessions}; servers: {len(answers)} of {len(servers)}", flush=True)
     return _verdict(erasure, unrecorded, left)
@@ -107,21 +124,18 @@ def _check_releases(statuses: Iterable[ServerStatus | AdminError]) -> None:
         )
 
 
-async def _record(fleet: Fleet, packed: bytes) -> tuple[str, float]:
-    """Why the record store lacks the erasure, if it may, and for how long it has had it, at least."""
+async def _record(fleet: Fleet, packed: bytes) -> str:
+    """Why the record store lacks the erasure, if it may."""
     try:
         async with opened(fleet.records) as store, asyncio.timeout(2 * ANSWER_WITHIN_S):
             if not await store.read(LINEAGE):
-                return "no server has used it", 0.0
+                return "no server has used it"
             while write := next(writes([packed[0]], await store.read_erasures([packed[0]]), packed), None):
                 if not await store.write_erasures(write):  # another erasure came first
                     await asyncio.sleep(random.uniform(0, RETRY_S / 5))
-            await store.start_age(packed)
-            with suppress(StoreError):  # it is recorded all the same
-                return "", CLOCK_RATE * await store.age_s(packed)
-            return "", 0.0
+            return ""
     except (StoreError, UserError, TimeoutError) as error:
-        return str(error) or "no answer in time", 0.0
+        return str(error) or "no answer in time"
 
 
 def _verdict(erasure: Erasure, unrecorded: str, left: list[AdminError]) -> int:

@@ -28,15 +28,15 @@ from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.phone import NO_DRAFT, Ack, Admit, Draft, Error, NamingAdmit, Resume, stamp
 from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ABSENT_S
-from draftcell.sessions.erasures import ID_BYTES, Erasures, owner, unpack
+from draftcell.sessions.erasures import Erasures, owner
 from draftcell.sessions.session import Session
 
 
 def _admit(ticket: int, session: Session, cached: int, room: int, erasures: Erasures) -> Admit:
+    """A session that is served has outlived every erasure that is known, whether or not it names them."""
+    named = tuple(erasures.ids(owner(session.head.phone))) if erasures else ()
     if (user := session.head.request.user) is not None:  # whose own erasures are not the phone's to know
-        own = tuple(erasures.ids(owner(session.head.phone)))
-        return NamingAdmit(ticket, session.id, own, cached, room, erasures.mark(user))
-    named = tuple(unpack(session.named, ID_BYTES))
+        return NamingAdmit(ticket, session.id, named, cached, room, erasures.mark(user))
     more = bool(named or session.head.request.circle)
     return NamingAdmit(ticket, session.id, named, cached * more, room) if more or room else Admit(ticket, session.id)
 

@@ -5,11 +5,8 @@ import math
 import operator
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 from draftcell.ports import Timer
-
-BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 
 
 class RealClock:
@@ -25,12 +22,6 @@ class RealClock:
 
     def date(self) -> float:
         return time.time()
-
-    def boot(self) -> tuple[str, float]:
-        try:
-            return BOOT_ID.read_text(), self.offset_s
-        except OSError:  # only Linux has it
-            return "", self.offset_s
 
     def cpu_s(self) -> float:
         return time.process_time()

@@ -99,7 +99,19 @@ class Erasure(Struct, forbid_unknown_fields=True, omit_defaults=True):
 
     phone: str
     id: Annotated[str, Meta(pattern=ERASURE_ID)]
-    age_s: Annotated[float, Meta(ge=0)] = 0.0  # since it was first ordered, at least
+
+
+class Rider(Struct, forbid_unknown_fields=True):
+    """POST /erase/date"""
+
+    phone: str
+
+
+class ServerDate(Struct):
+    """What a new erasure of that rider must be dated no earlier than (`sessions.births`)."""
+
+    date: float  # the latest that this server knows of
+    born_on: float = 0.0  # of her last session here, if that seems still to come, so that a date has been put back
 
 
 class Erased(Struct):

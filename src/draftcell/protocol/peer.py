@@ -10,7 +10,7 @@ from msgspec.structs import astuple
 
 from draftcell.protocol.editions import EditionNews
 from draftcell.protocol.engines import NOBODY, EngineId
-from draftcell.protocol.erasures import Ages, AskAges, ErasureNews
+from draftcell.protocol.erasures import UNKNOWN_BIRTH, Birth, ErasureNews, Today
 from draftcell.protocol.lending import AboutLending
 from draftcell.protocol.message import CellMessage
 from draftcell.protocol.phone import Count, Finish, Request, Resume
@@ -18,7 +18,6 @@ from draftcell.protocol.ranges import Amount, Dated, Hash, Line, Second, Seconds
 
 STALLED_S = 1.0  # of a disk, after which its server gives its copy without syncing
 NO_PROCESS = 0  # a start that names a disk and no running process
-UNKNOWN_BIRTH = 0  # so any erasure that the session does not name takes it
 OPERATOR = ""  # which no phone can be named. Its sessions are a cell's notices (`engine.seating.board`).
 
 # Each line's clock and mark, and then the `Retention` that the mark was made under, if any (`sessions.lines`)
@@ -177,7 +176,7 @@ class Piece(Struct, array_like=True, gc=False):
     engine: EngineId = NOBODY
     moves: Count = 0  # how often a cell has taken the reply from another
     left: Departure | None = None  # so this copy may be only the start of the reply
-    born: Stamp = UNKNOWN_BIRTH  # none of this copy's text is older (`sessions.births`)
+    born: Birth = UNKNOWN_BIRTH  # none of this copy's text is older (`sessions.births`)
 
 
 class Version(Struct, array_like=True, frozen=True, gc=False):
@@ -500,9 +499,7 @@ class Fetched(CellMessage):
     left: Departure | None = None  # the reply has been handed on, so the asker must follow it
     untaken: bool = False  # this cell never took it `after` that departure, and now never will
     touched: Stamp = 0  # of the copy that has `left`
-    age_s: Seconds | None = None  # of the session, at most (`sessions.births`)
     maybe_late: bool = False  # she names a text that a move may have replaced, which only a `current` fetch gets
-    aged_on: Seconds = 0.0  # the sender's date as it worked out `age_s`
 
 
 class Taken(CellMessage):
@@ -562,8 +559,7 @@ PeerMessage = (
     | Reminder
     | AboutLending
     | ErasureNews
-    | AskAges
-    | Ages
+    | Today
     | EditionNews
 )
 

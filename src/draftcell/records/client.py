@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -11,14 +11,12 @@ from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.records.binding import Binding
 from draftcell.records.identity import CheckedStore
 from draftcell.records.pacing import Lane
-from draftcell.records.store import TRY_FOR_S, Identity, OtherStoreError, Store, StoreError
+from draftcell.records.store import Identity, OtherStoreError, Store, StoreError
 from draftcell.settings import RecordSettings
 
 T = TypeVar("T")
 
 SWAPS_AT_ONCE = 4
-AGES_AT_ONCE = 32
-AGES_READ_FOR_S = TRY_FOR_S  # so a batch that is not answered is the last
 
 
 class PendingRead(NamedTuple):
@@ -79,35 +77,10 @@ class CellRecords:
     ) -> None:
         self._start(self._erasing, lambda: self._store.read_erasures(parts, self._expected()), done, failed)
 
-    def read_ages(self, erasures: list[bytes], done: Callable[[dict[bytes, float]], object]) -> None:
-        """In batches, and for a limited time, since the erasures take effect only afterwards."""
-
-        ages_s: dict[bytes, float] = {}
-
-        async def read_one(erasure: bytes) -> None:
-            with suppress(StoreError):
-                ages_s[erasure] = await self._store.age_s(erasure)
-
-        async def ask() -> dict[bytes, float]:
-            until = self._loop.time() + AGES_READ_FOR_S
-            for first in range(0, len(erasures), AGES_AT_ONCE):
-                await asyncio.gather(*map(read_one, erasures[first : first + AGES_AT_ONCE]))
-                if self._loop.time() >= until:
-                    break
-            return ages_s
-
-        self._start(self._erasing, ask, done, lambda reason: done(ages_s))
-
     def write_erasures(
         self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]
     ) -> None:
-        """The ages go first, so that no server finds one of these erasures without its age."""
-
-        async def ask() -> bool:
-            await asyncio.gather(*(self._store.start_age(*each) for each in write.ages_s[:AGES_AT_ONCE]))
-            return await self._store.write_erasures(write, self._expected())
-
-        self._start(self._erasing, ask, done, failed)
+        self._start(self._erasing, lambda: self._store.write_erasures(write, self._expected()), done, failed)
 
     async def close(self) -> None:
         self._closed = True

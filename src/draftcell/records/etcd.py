@@ -6,8 +6,6 @@ import re
 from base64 import b64encode
 from binascii import unhexlify
 from collections.abc import Mapping
-from contextlib import suppress
-from hashlib import blake2b
 from math import inf
 from pathlib import Path
 
@@ -17,7 +15,7 @@ from draftcell.net.tls import client_context
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.protocol.erasures import ERASURE_BYTES
 from draftcell.records.etcd_connections import Connections
-from draftcell.records.etcd_member import SILENT, EtcdCredentials, EtcdMember, Lease, Range, Transaction
+from draftcell.records.etcd_member import SILENT, EtcdCredentials, EtcdMember, Range, Transaction
 from draftcell.records.pacing import StorePace
 from draftcell.records.store import (
     ANSWER_WITHIN_S,
@@ -43,7 +41,6 @@ NAMES |= {EDITION: "settings", RESTART: "restart", SOUGHT: "sought"}
 # etcd keeps every old value until it is told not to, and takes no writes past 2 GiB. An erasure leaves about 4 kB.
 REVISIONS_KEPT, COMPACT_EVERY = 50_000, 500
 MOST_REVISIONS = 200_000  # with more, nobody is compacting them in time
-AGE_COUNTED_S = 30 * 86_400
 ERASURE_KEY = re.compile(rb"erasures/([0-9a-f]{%d})\Z" % (2 * ERASURE_BYTES))
 OTHER = "it is another cluster, or has been emptied or restored"
 
@@ -130,7 +127,7 @@ class EtcdStore(Store):
         reads, rest = self._reads(*cells[:CELLS_A_CALL], ERASURE_SUMS), cells[CELLS_A_CALL:]
         reply, _ = await self._call({"success": reads}, expected)
         sums = reply.responses[-1].response_range.value() or b""
-        readings = [_reading(reply, at)._replace(erasure_sums=sums) for at in range(1, len(reads) - 1)]
+        readings = [_reading(reply, at)._replace(erasure_sums=sums, date=reply.date) for at in range(1, len(reads) - 1)]
         return readings + (await self.look_at(rest, expected) if rest else [])
 
     async def mark(self, cell: int, expected: Identity | None = None) -> object:
@@ -172,21 +169,6 @@ class EtcdStore(Store):
         puts.append(_put(self._key(ERASURE_SUMS), write.sums))
         transaction = {"compare": [same, *self._guards(expected)], "success": [*reads, *puts], "failure": reads}
         return (await self._write(transaction, expected))[0].succeeded
-
-    async def start_age(self, erasure: bytes, age_s: float = 0.0) -> None:
-        """By a lease that holds no key. A new leader or a restore starts it again, which only makes it seem younger."""
-        with suppress(StoreError):  # an earlier run may have granted it
-            await self._lease("grant", erasure, TTL=max(AGE_COUNTED_S - int(age_s), AGE_COUNTED_S // 2))
-
-    async def age_s(self, erasure: bytes) -> float:
-        lease = await self._lease("timetolive", erasure)
-        if not lease.granted_s:
-            return 0.0
-        return max(AGE_COUNTED_S - lease.left_s - 1, 0)  # what is left is rounded down
-
-    async def _lease(self, call: str, erasure: bytes, **more: int) -> Lease:
-        number = int.from_bytes(blake2b(self._prefix.encode() + erasure, digest_size=8).digest()) >> 1
-        return await self._member.lease(call, {"ID": str(number), **more})
 
     async def growth(self) -> str:
         reply, _ = await self._call({"success": self._reads(LINEAGE)}, None)

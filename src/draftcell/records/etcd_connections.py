@@ -70,7 +70,8 @@ class EtcdConnection:
         body: str | None = None,
         headers: dict[str, str] | None = None,
         sending: Callable[[], object] = lambda: None,
-    ) -> tuple[int, bytes]:
+    ) -> tuple[int, bytes, str]:
+        """The answer's status, body and `Date`."""
         method, url = "GET" if body is None else "POST", self.url + path
         async with self._turn:
             sending()
@@ -79,7 +80,7 @@ class EtcdConnection:
             async with self._http.request(
                 method, url, data=body, headers=headers, ssl=self._tls, allow_redirects=False
             ) as response:
-                return response.status, await response.read()
+                return response.status, await response.read(), response.headers.get("Date", "")
 
     async def close(self) -> None:
         await self._http.close()
@@ -221,7 +222,7 @@ class Connections:
 
         async def ask() -> int:
             try:
-                status, _ = await anchor.ask(path, sending=lambda: self._unsent.pop((anchor, path)))
+                status, *_ = await anchor.ask(path, sending=lambda: self._unsent.pop((anchor, path)))
             except FAILURES:
                 self.drop(anchor)
                 return 0

@@ -7,7 +7,9 @@ import ssl
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
+from email.utils import mktime_tz, parsedate_tz
 from math import inf
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -77,11 +79,13 @@ class Transaction(Struct):
     responses: list[TxnStep]
     succeeded: bool = False
     era: int = 0  # of the connection that it came on
+    date: float | None = None  # the member's as it answered, rounded down to a whole second
 
 
-class Lease(Struct, rename={"left_s": "TTL", "granted_s": "grantedTTL"}):
-    left_s: int = 0  # -1 if there is no such lease
-    granted_s: int = 0
+class Answer(NamedTuple):
+    data: bytes
+    era: int  # of the connection that it came on
+    date: float | None
 
 
 class Login(Struct):
@@ -155,14 +159,6 @@ class EtcdMember:
                 call.cancel()
                 self._asked_at = -inf
 
-    async def lease(self, call: str, body: Mapping[str, object]) -> Lease:
-        """It follows a transaction, which has logged in."""
-        try:
-            data, _ = await self._post(f"lease/{call}", body, TRY_FOR_S, self._token)
-            return msgspec.json.decode(data, type=Lease, strict=False)
-        except (*FAILURES, msgspec.MsgspecError) as error:
-            raise StoreError("it gave no answer about a lease") from error
-
     async def has_revision(self, key: str, revision: int) -> bool:
         """False if that was compacted, or if anything goes wrong. It follows a transaction, which has logged in."""
         try:
@@ -195,9 +191,9 @@ class EtcdMember:
         token, loop = self._token, asyncio.get_running_loop()
         self._asked_at, self._took_s = (began := loop.time()), inf
         try:
-            data, era = await self._post("kv/txn", transaction, LONGEST_CALL_S, token, era)
+            data, era, date = await self._post("kv/txn", transaction, LONGEST_CALL_S, token, era)
             self._credentials.eras[token], self._took_s = era, loop.time() - began
-            return msgspec.structs.replace(msgspec.json.decode(data, type=Transaction), era=era)
+            return msgspec.structs.replace(msgspec.json.decode(data, type=Transaction), era=era, date=date)
         except (*FAILURES, StoreError, msgspec.MsgspecError) as error:
             if token and await self._may_be_the_token(token, error) and token == self._token:
                 self._token, self._spent, self._asked_at = "", token, -inf
@@ -265,7 +261,7 @@ class EtcdMember:
         credentials, loop = self._credentials, asyncio.get_running_loop()
         began = loop.time()
         try:
-            reply, era = await self._post("auth/authenticate", credentials.account or {}, LOGIN_WITHIN_S)
+            reply, era, _ = await self._post("auth/authenticate", credentials.account or {}, LOGIN_WITHIN_S)
         except (*FAILURES, StoreError):
             if credentials.login_by is self:
                 rest_s = random.uniform(0, min(REST * (loop.time() - began), LOGIN_WITHIN_S))
@@ -277,7 +273,7 @@ class EtcdMember:
 
     async def _post(
         self, call: str, body: Mapping[str, object], within_s: float, token: str = "", era: int | None = None
-    ) -> tuple[bytes, int]:
+    ) -> Answer:
         headers = HEADERS | ({"Authorization": token} if token else {})
         connections, loop = self._connections, asyncio.get_running_loop()
         connections.tend(self._credentials.tls)
@@ -291,7 +287,7 @@ class EtcdMember:
                     if era not in (None, connections.era):
                         raise StoreError(ANOTHER_ERA)
                     if connection.era == connections.era:
-                        status, data = await connection.ask(f"/v3/{call}", json.dumps(body), headers)
+                        status, data, date = await connection.ask(f"/v3/{call}", json.dumps(body), headers)
                         answered = True
                         break
                 except EndedError:
@@ -305,7 +301,7 @@ class EtcdMember:
             raise StoreError(f"HTTP {status} {data[:400].decode(errors='replace')}")
         if call == "kv/txn":
             self._pace.answered("compare" in body, sent_at, loop.time())
-        return data, connection.era
+        return Answer(data, connection.era, mktime_tz(parsed) if (parsed := parsedate_tz(date)) else None)
 
 
 def _token_from(login: "asyncio.Task[str]") -> str:

@@ -92,12 +92,6 @@ class CheckedStore(Store):
     async def write_erasures(self, write: ErasureWrite, expected: Identity | None = None) -> bool:
         return await self._call(partial(self._store.write_erasures, write), expected)
 
-    async def start_age(self, erasure: bytes, age_s: float = 0.0) -> None:
-        await self._store.start_age(erasure, age_s)
-
-    async def age_s(self, erasure: bytes) -> float:
-        return await self._store.age_s(erasure)
-
     async def growth(self) -> str:
         return await self._store.growth()
 

@@ -59,7 +59,7 @@ class SqliteStore(Store):
 
     async def look_at(self, cells: list[int], expected: Identity | None = None) -> list[Reading]:
         answers = [await self._ask(expected, cell=cell) for cell in cells]
-        return [Reading(_unhex(each["value"]), each["era"], None, _unhex(each["sums"]) or b"") for each in answers]
+        return list(map(_reading, answers))
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         value, era = (old.value, old.era) if isinstance(old, Reading) else (old, None)
@@ -72,12 +72,6 @@ class SqliteStore(Store):
     async def write_erasures(self, write: ErasureWrite, expected: Identity | None = None) -> bool:
         sums = {"cell": ERASURE_SUMS, "old": _hex(write.old_sums), "new": write.sums.hex()}
         return bool((await self._ask(expected, **sums, erasures=list(map(_hex, unpack(write.packed)))))["value"])
-
-    async def start_age(self, erasure: bytes, age_s: float = 0.0) -> None:
-        """No server is ever cut off from a file on its own machine, so none hears of an erasure late."""
-
-    async def age_s(self, erasure: bytes) -> float:
-        return 0.0
 
     async def probe(self, expected: Identity | None = None) -> None:
         await self.swap(LINEAGE, Reading(None, "no era", None), b"", expected)
@@ -98,6 +92,10 @@ class SqliteStore(Store):
             raise StoreError("no answer in time") from None
         except OSError as error:
             raise StoreError(f"cannot reach the worker process: {error}") from error
+
+
+def _reading(answer: Any) -> Reading:
+    return Reading(_unhex(answer["value"]), answer["era"], None, _unhex(answer["sums"]) or b"", answer["date"])
 
 
 def _hex(value: bytes | None) -> str | None:

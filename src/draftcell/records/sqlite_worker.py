@@ -23,7 +23,8 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 BUSY_RETRY_S = 0.002
-NOTE_BYTES = 128
+NOTE_BYTES, DATE_BYTES = 128, 8
+UNSEEN_S = 3600  # for how long servers may have gone on since their last call
 ERASURE_SUMS = -3  # as in `store`
 
 Eras = dict[str, tuple[str, str]]  # by row: its era, and a digest of its value
@@ -117,6 +118,21 @@ def noting(path: str) -> Iterator[Eras]:
             note.write(seal())
 
 
+def date(path: str) -> float:
+    """For dating an erasure, it must not be earlier than any session's birth. Call while `noting`.
+
+    The servers and the command all have this machine's date, so no other shows that it was ahead and has been put back.
+    The note therefore ends with the latest date that a worker has seen.
+    """
+    now = time.time()
+    with Path(f"{path}-era").open("r+b", buffering=0) as note:
+        seen = int.from_bytes(os.pread(note.fileno(), DATE_BYTES, NOTE_BYTES))
+        if int(now) > seen:
+            with suppress(OSError):  # a full disk can still be read
+                os.pwrite(note.fileno(), int(now).to_bytes(DATE_BYTES), NOTE_BYTES)
+    return now if now >= seen else seen + UNSEEN_S
+
+
 def answer(path: str, *fields: Any, **named: Any) -> dict[str, object]:
     question = StoreCall(*fields, **named)
     # SQLite's own waiting backs off to 100 ms, which a takeover would feel.
@@ -125,7 +141,8 @@ def answer(path: str, *fields: Any, **named: Any) -> dict[str, object]:
             if os.geteuid() == 0:
                 make_for_owner(path)
             with noting(path) as eras:
-                return transact(path, eras, question)
+                found = transact(path, eras, question)
+                return found | {"date": date(path)} if question.new is None else found
         except BlockingIOError:
             pass
         except OSError as error:

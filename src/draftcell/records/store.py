@@ -50,7 +50,7 @@ class Store(Protocol):
 
     async def mark(self, cell: int, expected: Identity | None = None) -> object:
         """Something that changes whenever the value does, and may be far smaller."""
-        return await self.look(cell, expected)
+        return (await self.look(cell, expected)).of_record()
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """True: it landed, and cannot land again. False: it did not land, and never will.
@@ -62,12 +62,6 @@ class Store(Protocol):
 
     async def write_erasures(self, write: ErasureWrite, expected: Identity | None = None) -> bool:
         """False if the store has other sums, as it has after an earlier try that landed."""
-
-    async def start_age(self, erasure: bytes, age_s: float = 0.0) -> None:
-        """Count its age on from that, if the store can and has not begun to."""
-
-    async def age_s(self, erasure: bytes) -> float:
-        """At least. It is 0 if the store cannot tell, and raises StoreError if the call fails."""
 
     async def growth(self) -> str:
         """What to tell an operator, if old values are piling up in it."""

@@ -1,18 +1,18 @@
 """All of a server's copies, including those of cells that have left its fleet file."""
 
 from draftcell.ports import Clock, Disk, Stored
-from draftcell.protocol.peer import UNKNOWN_BIRTH
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.timing import AUDIT_S
-from draftcell.sessions.erasures import OWNER_BYTES, Erasures, owners, owners_of
+from draftcell.sessions.erasures import Erasures
+from draftcell.sessions.known_dates import KnownDates
 
 
 class StoredCopies(dict[int, SessionLog]):
     """Owns the copies in one data folder, and the sweeps of its files."""
 
     def __init__(self, disk: Disk, clock: Clock, retention_s: int, erasures: Erasures) -> None:
-        logs = disk.load().items()
-        super().__init__({cell: SessionLog(cell, disk, clock, log, retention_s, erasures) for cell, log in logs})
+        super().__init__()
+        self.dates = KnownDates(clock)
         self.erased = 0  # sessions, in the cells that this server led at the time
         self._erasures = erasures
         self._disk = disk
@@ -22,22 +22,12 @@ class StoredCopies(dict[int, SessionLog]):
         self._sweeping = False
         self._purges_asked = self.purges_done = 0
         self._purge_of_all = 0  # the last one
+        for cell, stored in disk.load().items():
+            self._open(cell, stored)
         erasures.listeners.append(lambda new: self.purge())  # files that were set aside may hold that text too
 
     def __missing__(self, cell: int) -> SessionLog:
-        self[cell] = SessionLog(cell, self._disk, self._clock, Stored([]), self._retention_s, self._erasures)
-        return self[cell]
-
-    def at_stake(self, erasures: list[bytes]) -> list[bytes]:
-        """Those of these new erasures whose age may decide whether they take a session here."""
-        if not erasures:
-            return []
-        names, found = owners(b"".join(erasures)), set[bytes]()
-        for copy in self.values():
-            for session in copy.table.erasable_by(names):
-                if session.born != UNKNOWN_BIRTH:
-                    found.update(owners_of(session.head.phone, session.head.request.user))
-        return [erasure for erasure in erasures if erasure[:OWNER_BYTES] in found]
+        return self._open(cell, Stored([]))
 
     def tick(self, now: float, retention_s: int) -> None:
         self._retention_s = retention_s
@@ -67,6 +57,10 @@ class StoredCopies(dict[int, SessionLog]):
         if unread_too:
             self._purge_of_all = self._purges_asked
         return self._purges_asked
+
+    def _open(self, cell: int, stored: Stored) -> SessionLog:
+        self[cell] = SessionLog(cell, self._disk, self._clock, stored, self._retention_s, self._erasures, self.dates)
+        return self[cell]
 
     def _sweep(self, older_than_s: float, purges: int) -> None:
         def swept() -> None:

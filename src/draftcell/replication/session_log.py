@@ -7,7 +7,7 @@ done in small compactions, one at a time, so that no ack waits long behind one.
 
 import logging
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
 from msgspec import DecodeError
@@ -32,8 +32,8 @@ from draftcell.protocol.peer import (
 from draftcell.replication.log_format import Absent, Standing, decode
 from draftcell.replication.timing import AUDIT_S, LIVE_S
 from draftcell.sessions import lines, texts, waits
-from draftcell.sessions.births import KnownBirths
 from draftcell.sessions.erasures import Erasures, owners
+from draftcell.sessions.known_dates import KnownDates
 from draftcell.sessions.session import TOKEN_BYTES, Session, version_of
 from draftcell.sessions.table import Table
 
@@ -51,10 +51,16 @@ class SessionLog:
     """Owns one cell's table on this server, and keeps the disk in step with it."""
 
     def __init__(
-        self, cell: int, disk: Disk, clock: Clock, stored: Stored, retention_s: int, erasures: Erasures | None = None
+        self,
+        cell: int,
+        disk: Disk,
+        clock: Clock,
+        stored: Stored,
+        retention_s: int,
+        erasures: Erasures | None = None,
+        dates: KnownDates | None = None,
     ) -> None:
-        self.births = KnownBirths(clock)
-        self.table = Table(disk.archive(cell), erasures, self.births)
+        self.table = Table(disk.archive(cell), erasures, dates)
         self.record: Record | None = None  # the newest that a primary has shown this server; its epoch is a fence
         self.whole = False  # it once completed a catch-up
         self.in_step_epoch = 0  # the last in which it held all that its primary did
@@ -74,7 +80,6 @@ class SessionLog:
         self._disk = disk
         self._clock = clock
         self._unsynced_since: deque[float] = deque()
-        self._after_sync: deque[tuple[int, Callable[[], object]]] = deque()
         self._logged: dict[bytes, Head] = {}  # sessions that the logs hold, from these heads on
         self._to_rewrite: dict[bytes, None] | None = None  # of those: the ones that an older log is still needed for
         self._logged_texts: dict[str, str] = {}  # with their digests
@@ -171,21 +176,11 @@ class SessionLog:
             self._compact([])
         return bool(spared)
 
-    def erase(self, names: Collection[bytes], later: Sequence[Session] = ()) -> list[Session]:
-        """An erasure of these owners has become known. Returns the sessions that go.
-
-        The `later` ones have just come to name it. The files lack that, so the same write archives them anew.
-        """
+    def erase(self, names: Collection[bytes]) -> list[Session]:
+        """An erasure of these owners has become known. Returns the sessions that go."""
         gone, self._purge = self.table.erase(names), True
-        for session in later:
-            self.table.hold(session.id)
-            self.table.put_in_archive(session)
-        self._compact([], unlogged=[*gone, *later])
+        self._compact([], unlogged=gone)
         return gone
-
-    def after_sync(self, done: Callable[[], object]) -> None:
-        """Call back once the write that was just made is on the disk."""
-        self._after_sync.append((self.written, done))
 
     def outlived(self, theirs: Witness, unneeded_s: float) -> bool:
         """Whether a cell that is served without this copy has expired all of it.
@@ -400,8 +395,6 @@ class SessionLog:
     def _finish_write(self) -> None:
         self.synced += 1
         self._unsynced_since.popleft()
-        while self._after_sync and self._after_sync[0][0] <= self.synced:
-            self._after_sync.popleft()[1]()
         self.on_synced()
 
 

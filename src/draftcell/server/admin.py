@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 import aiofastnet
 import msgspec
@@ -21,7 +22,7 @@ from draftcell.net.callers import callers
 from draftcell.net.credentials import Audience, Credentials
 from draftcell.net.gate import Gate
 from draftcell.net.security import Security
-from draftcell.protocol.admin import Erasure
+from draftcell.protocol.admin import Erasure, Rider
 from draftcell.protocol.limits import HELLO_WITHIN_S
 from draftcell.server import notices, purges
 from draftcell.server.admin_access import READERS, AdminAccess
@@ -40,6 +41,8 @@ PAGE = Path(__file__).with_name("page")
 CONTENT_TYPES = {".html": "text/html", ".js": "text/javascript", ".css": "text/css"}
 
 _encoder = msgspec.json.Encoder()
+
+T = TypeVar("T")
 
 
 class Admin:
@@ -88,11 +91,10 @@ class Admin:
         return await self.status(request)
 
     async def erase(self, request: web.Request) -> web.Response:
-        try:
-            erasure = msgspec.json.decode(await request.read(), type=Erasure)
-        except (msgspec.DecodeError, UnicodeError) as error:
-            raise web.HTTPBadRequest(text=f"{error}\n") from None
-        return _json(await self._eraser.erase(erasure))
+        return _json(await self._eraser.erase(await _body(request, Erasure)))
+
+    async def date_for_erasure(self, request: web.Request) -> web.Response:
+        return _json(purges.date_for_erasure(self._node, (await _body(request, Rider)).phone))
 
     async def status(self, request: web.Request, postponed: str = "") -> web.Response:
         edition = self._node.resources.fleet.edition
@@ -198,6 +200,7 @@ def admin_app(node: Node, credentials: Credentials, obey: Obey, front_pid: int) 
             web.post("/drain", admin.command(lambda _: node.drain())),
             web.delete("/drain", access.guard(admin.undrain, "admin")),
             web.post("/erase", access.guard(admin.erase, "admin")),
+            web.post("/erase/date", access.guard(admin.date_for_erasure, "admin")),
             web.delete("/sessions", access.guard(admin.discard, "admin")),
             web.post("/reload", access.guard(partial(admin.order, "reload"), "admin", "reload")),
             web.post("/restart", access.guard(partial(admin.order, "restart"), "admin")),
@@ -220,6 +223,13 @@ def _asset(file: Path) -> Handler:
 
 async def _preflight(request: web.Request) -> web.Response:
     return web.Response(status=204)
+
+
+async def _body(request: web.Request, kind: type[T]) -> T:
+    try:
+        return msgspec.json.decode(await request.read(), type=kind)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise web.HTTPBadRequest(text=f"{error}\n") from None
 
 
 def _json(value: object) -> web.Response:

@@ -7,8 +7,9 @@ from contextlib import suppress
 
 from draftcell.cell.node import Node
 from draftcell.errors import UserError
-from draftcell.protocol.admin import ERASE_WITHIN_S, Erased, Erasure
+from draftcell.protocol.admin import ERASE_WITHIN_S, Erased, Erasure, ServerDate
 from draftcell.replication.context import logger
+from draftcell.sessions.births import born_on
 from draftcell.sessions.erasures import owner
 
 POLL_S = 0.02
@@ -27,9 +28,16 @@ async def discard(node: Node) -> None:
     await _until(lambda: node.copies.purges_done >= purge)
 
 
-def erasing(node: Node, packed: bytes, age_s: float = 0.0) -> Callable[[], bool]:
+def date_for_erasure(node: Node, phone: str) -> ServerDate:
+    """With this, a new erasure takes every session that the rider has here, however wrong the dates have been."""
+    sessions = [session for copy in node.copies.values() for session in copy.table.erasable_by({owner(phone)})]
+    last, date = max((born_on(each.born, for_user=True) for each in sessions), default=0.0), node.copies.dates.latest()
+    return ServerDate(date, last if last > date else 0.0)
+
+
+def erasing(node: Node, packed: bytes) -> Callable[[], bool]:
     """Take an erasure. The result says whether it is on the disk, and its text in none of the files."""
-    node.records.take(packed, {packed: age_s})
+    node.erasures.add(packed)
     written, purge = node.erasures.written, node.copies.purge()
     return lambda: node.erasures.synced >= written and node.copies.purges_done >= purge
 
@@ -44,7 +52,7 @@ class Eraser:
         node.erasures.listeners.append(self._count)
 
     async def erase(self, erasure: Erasure) -> Erased:
-        await _until(erasing(self._node, packed := owner(erasure.phone) + bytes.fromhex(erasure.id), erasure.age_s))
+        await _until(erasing(self._node, packed := owner(erasure.phone) + bytes.fromhex(erasure.id)))
         if self._node.copies.unread:
             raise UserError(UNREAD)
         recorded = self._node.records.agrees(packed[0])

@@ -1,142 +1,68 @@
-"""When sessions began, so that an erasure which a server hears of late can spare those that came after it.
+"""Whether a session began after an erasure that it does not name, and so outlives it.
 
-The rule is the same for every copy, on any server: it outlives an erasure if it is younger (`KnownBirths.spare`).
+Each is saved with a date: a session with its birth, and an erasure in its id. Every copy compares the same two numbers,
+so all judge alike, whenever they hear and however often they restart.
 
-That needs no calendar. A session is saved with its birth: a reading of the stopwatch of the machine that opened it. The
-servers of a cell tell each other how long ago each stopwatch showed some reading, so any of them can work out any
-session's age, even once that machine has gone. An erasure comes with how long ago it was made, at least.
-
-Every error makes a session older or an erasure younger, so none keeps erased text. What is known of the stopwatches is
-never saved, since no machine can tell for how long it was off.
-
-One error would go the other way: a virtual machine that is frozen with both clocks counts too little. But its date is
-then behind. So the dates must show the same order as the stopwatches, and an age that is passed to a machine with a
-later date grows by the difference (`missed_s`). A wrong date alone can take a later session, but spares none.
+A wrong date must not keep erased text. So a birth is the earliest date that several clocks give (`known_dates`), and
+an erasure's is the latest. One wrong clock can then take a later session, but spares no earlier one.
 """
 
-from math import floor, inf
-from typing import NamedTuple
+from collections.abc import Iterable
+from math import ceil, floor, inf
 
-from draftcell.ports import Clock
-from draftcell.protocol.erasures import MOST_STOPWATCHES, Moment
-from draftcell.protocol.peer import UNKNOWN_BIRTH, Head, Piece
-from draftcell.sessions import lines
-from draftcell.sessions.erasures import CLOCK_RATE, Erasures, date_of
-from draftcell.sessions.session import Session
+from draftcell.protocol.erasures import DATE_BITS, ID_BYTES, OWNER_BYTES, UNKNOWN_BIRTH, Birth
 
-TICK_S = 0.1  # a birth is laid out like a stamp, with a stopwatch for its line and ticks for its seconds
-FIRST_TICK = lines.CLOSED // 4  # which leaves room for sessions that began before their stopwatch did
-LAP_S = FIRST_TICK * TICK_S  # ten months, after which a new stopwatch starts
-JUMP_S = 0.2  # between the steady clock and the date, beyond what their rates explain
+TICK_S = 1 / 16  # so dates last until 2106
+MARGIN_S = 1.0  # etcd rounds its date down to a whole second
+DATED = b"\x7e\xd8"  # begins an id that holds a date. Those of 0.7.0 and earlier have none that can be trusted.
+RANDOM_BITS = 8 * (ID_BYTES - len(DATED)) - DATE_BITS
+LAST_TICK = (1 << DATE_BITS) - 1
 
 
-class Sighting(NamedTuple):
-    """A stopwatch reached that tick no earlier than this moment of ours."""
-
-    tick: int
-    moment: Moment
-    number: int  # counts this process's sightings, so that it can tell another only the new ones
-
-
-def missed_s(asked: Moment, answered_on: float) -> float:
-    """What a machine's clocks may have missed in a freeze, if its date as it answered was before the asker's."""
-    return max(asked[1] - answered_on, 0.0)
+def new_id(date: float | None, drawn: int) -> bytes:
+    """For an erasure that was ordered no later than that date. No session outlives one that has none."""
+    if date is None:
+        return (drawn % (1 << 8 * (ID_BYTES - 1))).to_bytes(ID_BYTES)
+    ticks = min(max(ceil(date / TICK_S), 0), LAST_TICK)
+    rest = (ticks << RANDOM_BITS) + drawn % (1 << RANDOM_BITS)
+    return DATED + rest.to_bytes(ID_BYTES - len(DATED))
 
 
-class KnownBirths:
-    """Owns one process's stopwatch for one cell, and its latest sighting of each stopwatch."""
+def date_of(erasure: bytes) -> float:
+    """When it was ordered, at the latest."""
+    erasure_id = erasure[OWNER_BYTES:]
+    if not erasure_id.startswith(DATED):
+        return inf
+    return (int.from_bytes(erasure_id[len(DATED) :]) >> RANDOM_BITS) * TICK_S
 
-    def __init__(self, clock: Clock) -> None:
-        self._clock = clock
-        self._sightings: dict[int, Sighting] = {}
-        self._count = 0
-        self._read_at = self.now()
-        self._start_stopwatch(self._read_at)
 
-    def now(self) -> Moment:
-        return self._clock.time(), self._clock.date()
+def born_on(birth: Birth, for_user: bool) -> float:
+    """At the earliest, as the erasures of the session's user count it, or else those of its phone."""
+    if isinstance(birth, int):  # unknown, or what a stopwatch of 0.7.0 showed
+        return -inf
+    ticks, older_ticks = birth
+    return (ticks if for_user else ticks - older_ticks) * TICK_S
 
-    def birth(self, age_s: float = 0.0) -> int:
-        """For a session that is at most so old."""
-        elapsed_s = self.read_stopwatch()
-        if elapsed_s - age_s < -LAP_S:
-            return UNKNOWN_BIRTH
-        return lines.stamp_of(self._stopwatch, FIRST_TICK + floor((elapsed_s - age_s) / TICK_S))
 
-    def age_s(self, birth: int) -> float:
-        """Of the session with that birth, at most."""
-        self.read_stopwatch()
-        sighting = self._sightings.get(lines.line_of(birth))
-        if sighting is None:
-            return inf
-        earlier_s = (sighting.tick - lines.second_of(birth)) * TICK_S
-        if earlier_s < 0:  # it is taken off, and that stopwatch may run faster than this one
-            earlier_s *= CLOCK_RATE
-        return max(self.since_s(sighting.moment) + earlier_s, 0.0)
+def new_birth(date: float, quoted: Iterable[tuple[Birth, bool]] = ()) -> Birth:
+    """For a session that begins no earlier than that date. Each session that it quotes may have the same user, or not.
 
-    def since_s(self, moment: Moment) -> float:
-        """At most. The date counts too, since the steady clock stands still while a machine sleeps."""
-        return max(self._clock.time() - moment[0], self._clock.date() - moment[1])
+    Quoted text must go with the erasure that takes its source, so it makes the session as old. But a user's erasure
+    takes no other user's sessions, and a gateway quotes those for their system prompt.
+    """
+    for_user = for_phone = date
+    for birth, same_user in quoted:
+        for_phone = min(for_phone, born_on(birth, for_user=False))
+        if same_user:
+            for_user = min(for_user, born_on(birth, for_user=True))
+    if for_user <= 0:
+        return UNKNOWN_BIRTH
+    return _ticks(for_user), _ticks(for_user) - _ticks(min(for_phone, for_user))
 
-    def spare(self, erasures: Erasures, head: Head, copy: Session | Piece) -> bool:
-        """If the session began after all of the erasures that this copy does not name, the copy now names them."""
-        unnamed = erasures.unnamed(head.phone, copy.named, head.request.user)
-        age_s = self.age_s(copy.born)
-        if not unnamed or not all(self._came_first(erasures, erasure, age_s) for erasure in unnamed):
-            return False
-        copy.named = erasures.named(head.phone, head.request.user)
-        return True
 
-    def after(self, count: int, asked: Moment) -> tuple[dict[int, float], int]:
-        """The age of each reading that is news to one who has had that many sightings, and how many it has then had."""
-        self.read_stopwatch()
-        ages_s, more_s = {}, missed_s(asked, self._clock.date())
-        for stopwatch, sighting in self._sightings.items():
-            if sighting.number > count:
-                ages_s[lines.stamp_of(stopwatch, sighting.tick)] = self.since_s(sighting.moment) + more_s
-        return ages_s, self._count
+def outlives(born: float, erasure: bytes) -> bool:
+    return born > date_of(erasure) + MARGIN_S
 
-    def hear(self, ages_s: dict[int, float], asked: Moment) -> None:
-        """Take what `after` gave another process. It counts back from the question, so no delay shortens an age."""
-        for reading, age_s in ages_s.items():
-            self._sight(lines.line_of(reading), lines.second_of(reading), (asked[0] - age_s, asked[1] - age_s))
 
-    def read_stopwatch(self) -> float:
-        """Its seconds. Call it often: once a machine has slept or a clock has jumped, a new stopwatch must start."""
-        now = self.now()
-        steady_s, date_s = now[0] - self._read_at[0], now[1] - self._read_at[1]
-        self._read_at = now
-        jumped = abs(date_s - steady_s) > JUMP_S + (1 - CLOCK_RATE) * steady_s
-        if jumped or now[0] - self._started_at >= LAP_S:
-            self._start_stopwatch(now)
-        elapsed_s = now[0] - self._started_at
-        ticks, since_tick_s = divmod(elapsed_s, TICK_S)
-        self._sight(self._stopwatch, FIRST_TICK + int(ticks), (now[0] - since_tick_s, now[1] - since_tick_s))
-        return elapsed_s
-
-    def _came_first(self, erasures: Erasures, erasure: bytes, age_s: float) -> bool:
-        """Whether the erasure came before a session of that age, by the dates and by the stopwatches."""
-        now, date = self.now()
-        ordered_on = date_of(erasure)
-        if ordered_on is not None and date - age_s <= ordered_on:
-            return False
-        return erasures.older_than(erasure, age_s, now)
-
-    def _start_stopwatch(self, now: Moment) -> None:
-        """The processes of one boot share it, so it outlasts a restart. A sleep or a jump moves that boot's date."""
-        boot, booted_at = self._clock.boot()
-        if not boot:
-            self._stopwatch, self._started_at = lines.draw(*now), now[0]
-            return
-        uptime_s = now[0] - booted_at
-        laps, boot_date = uptime_s // LAP_S, round((now[1] - uptime_s) / JUMP_S)
-        self._stopwatch, self._started_at = lines.draw(boot, boot_date, laps), booted_at + laps * LAP_S
-
-    def _sight(self, stopwatch: int, tick: int, moment: Moment) -> None:
-        sightings = self._sightings
-        if stopwatch == lines.NO_LINE or (stopwatch in sightings and sightings[stopwatch].tick >= tick):
-            return
-        self._count += 1
-        sightings[stopwatch] = Sighting(tick, moment, self._count)
-        if len(sightings) > MOST_STOPWATCHES:
-            del sightings[min(sightings, key=lambda each: sightings[each].moment)]
+def _ticks(date: float) -> int:
+    return min(floor(max(date, 0.0) / TICK_S), LAST_TICK)

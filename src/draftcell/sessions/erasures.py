@@ -1,8 +1,7 @@
 """The fleet's erasures: one set, which only grows, so copies of it can meet in any order.
 
 An erasure is an owner's hash and an id. A session names the erasures of its owner that were known when it was made, and
-is dead wherever another is known. It may add those that provably came before it (`births`). The id holds the date at
-which it was drawn, but no date is enough to spare a session.
+is dead wherever another is known, unless their dates show that it began after that one (`births`).
 
 A gateway's session may have a second owner, the user whom its caller named. Either one's erasure takes it.
 
@@ -13,22 +12,18 @@ those sums, and send only the parts that differ. Erasures are always packed end 
 import hashlib
 from collections.abc import Callable, Iterable, Iterator
 from itertools import groupby
-from math import ceil
 from operator import itemgetter
 
 from draftcell.ports import ErasureWrite, StoredErasures
 from draftcell.protocol.erasures import ERASURE_BYTES as ERASURE_BYTES
 from draftcell.protocol.erasures import ID_BYTES as ID_BYTES
 from draftcell.protocol.erasures import OWNER_BYTES as OWNER_BYTES
-from draftcell.protocol.erasures import PARTS, SUM_BYTES
+from draftcell.protocol.erasures import PARTS, SUM_BYTES, UNKNOWN_BIRTH, Birth
 from draftcell.protocol.peer import Origin
+from draftcell.sessions.births import born_on, outlives
 from draftcell.sessions.converted import reaches
 
 MOST_A_WRITE = 100  # etcd takes 128 steps in a transaction
-CLOCK_RATE = 0.9  # of any machine's clock, at least, against any other's
-DATED = 0x7D  # the first byte of an id that holds a date. Those of 0.6.0 and earlier are random throughout.
-DATE_BITS, RANDOM_BITS = 36, 20  # the rest of it
-DATE_TICK_S = 1 / 16  # so those bits last until 2106
 EMPTY_SUM = bytes(SUM_BYTES)
 NO_SUMS = EMPTY_SUM * PARTS
 
@@ -42,20 +37,6 @@ def owners_of(phone: str, user: bytes | None) -> list[bytes]:
     """Whose erasures take a session of that phone and user."""
     own = owner(phone)
     return [own] if user is None or user == own else [own, user]
-
-
-def new_id(date: float, drawn: int) -> bytes:
-    """For an erasure that is ordered at that date, which is rounded up. `drawn` is a random number."""
-    ticks = min(max(ceil(date / DATE_TICK_S), 0), (1 << DATE_BITS) - 1)
-    rest = (ticks << RANDOM_BITS) + drawn % (1 << RANDOM_BITS)
-    return bytes([DATED]) + rest.to_bytes(ID_BYTES - 1)
-
-
-def date_of(erasure: bytes) -> float | None:
-    """When it was ordered, by the machine that ran the command, if its id says so."""
-    if erasure[OWNER_BYTES] != DATED:
-        return None
-    return (int.from_bytes(erasure[OWNER_BYTES + 1 :]) >> RANDOM_BITS) * DATE_TICK_S
 
 
 def unpack(packed: bytes, size: int = ERASURE_BYTES) -> list[bytes]:
@@ -97,7 +78,6 @@ class Erasures:
         self.sums = NO_SUMS
         self.fleet = ""  # its id, which is random, and shown to no phone
         self.listeners: list[Callable[[bytes], object]] = []  # each is given the new erasures, from inside `add`
-        self._aged_from: dict[bytes, float] = {}  # for some of the erasures: when each was heard of, less its age
         self._parts = [b""] * PARTS
         self._contained = {EMPTY_SUM}  # the sum of each part that it has had or taken in: it has all of those for good
         self.add(packed)
@@ -131,38 +111,27 @@ class Erasures:
         ids = set(unpack(named, ID_BYTES))
         return [erasure for erasure in self.against(phone, user) if erasure[OWNER_BYTES:] not in ids]
 
-    def dead(self, phone: str, named: bytes, origin: Origin | None = None, user: bytes | None = None) -> bool:
-        """Whether an erasure of its owners is known that the session does not name."""
+    def dead(
+        self,
+        phone: str,
+        named: bytes,
+        origin: Origin | None = None,
+        user: bytes | None = None,
+        born: Birth = UNKNOWN_BIRTH,
+    ) -> bool:
+        """Whether an erasure of its owners is known that the session neither names nor outlives."""
         if not self:
             return False
-        return any(reaches(erasure[OWNER_BYTES:], origin) for erasure in self.unnamed(phone, named, user))
+        for erasure in self.unnamed(phone, named, user):
+            for_user = not erasure.startswith(owner(phone))
+            if reaches(erasure[OWNER_BYTES:], origin) and not outlives(born_on(born, for_user), erasure):
+                return True
+        return False
 
     def mark(self, user: bytes) -> bytes:
         """Changes at each erasure of that user. Any phone may ask for it, so it does not show whether there was one."""
         erased = b"".join([self.fleet.encode(), user, *self.ids(user)])
         return hashlib.sha256(erased).digest()[:ID_BYTES]
-
-    def note_ages(self, ages_s: dict[bytes, float], now: float) -> None:
-        """Those erasures are at least so old, by the clocks that have timed them. Call before they are added."""
-        for erasure, age_s in ages_s.items():
-            self._aged_from[erasure] = min(self._aged_from.get(erasure, now), now - age_s)
-
-    def ages_s(self, packed: bytes, now: float) -> dict[bytes, float]:
-        """As they are passed on. Nothing is taken off, or an age would depend on the way by which the news came."""
-        return {erasure: now - self._aged_from[erasure] for erasure in unpack(packed) if erasure in self._aged_from}
-
-    def undated(self, erasures: Iterable[bytes]) -> list[bytes]:
-        """Those of whose age this process has had no word, not even that the record store cannot tell it."""
-        return [erasure for erasure in erasures if erasure not in self._aged_from]
-
-    def new(self, packed: bytes) -> list[bytes]:
-        """Those that this copy lacks."""
-        theirs = set(unpack(packed))
-        return sorted(theirs.difference(unpack(self.packed({erasure[0] for erasure in theirs}))))
-
-    def older_than(self, erasure: bytes, age_s: float, now: float) -> bool:
-        """Whether it surely is, by this process's clock. Others have timed most of its age, and may run faster."""
-        return CLOCK_RATE * (now - self._aged_from.get(erasure, now)) > age_s
 
     def add(self, packed: bytes) -> bytes:
         """Returns those that are new."""

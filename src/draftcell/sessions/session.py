@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from draftcell.protocol.engines import NOBODY
-from draftcell.protocol.peer import UNKNOWN_BIRTH, Departure, Head, Origin, Piece, Rank, Version
+from draftcell.protocol.erasures import UNKNOWN_BIRTH, Birth
+from draftcell.protocol.peer import Departure, Head, Origin, Piece, Rank, Version
 from draftcell.protocol.phone import SESSION_ID_BYTES, Finish
 from draftcell.sessions.converted import UNRANKED
 from draftcell.sessions.running_hash import EMPTY, hash_of
@@ -36,7 +37,7 @@ class Session:
     engine: int = NOBODY  # no other may give it a token. It changes only with the rank, and while there is no text.
     moves: int = 0  # these two change only with the rank as well (`engine.seating.trail`)
     left: Departure | None = None
-    born: int = UNKNOWN_BIRTH  # it goes with the text, when copies meet (`births`)
+    born: Birth = UNKNOWN_BIRTH  # it goes with the text, when copies meet (`births`)
     archived: Version | None = None  # what the archive holds of it
     hashed: tuple[int, int] = (0, EMPTY)  # the last position that was hashed, and its hash
 

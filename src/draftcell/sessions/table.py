@@ -17,8 +17,8 @@ from draftcell.protocol.peer import OPERATOR, Head, Lines, Piece, Retention, Ver
 from draftcell.protocol.phone import Finish
 from draftcell.sessions import lines, waits
 from draftcell.sessions.archive import SUM_MODULUS, Archive, Sums, checksum
-from draftcell.sessions.births import KnownBirths
 from draftcell.sessions.erasures import Erasures, owner
+from draftcell.sessions.known_dates import KnownDates
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_TYPE, Session, version_of
 
@@ -34,7 +34,7 @@ class Table:
     """
 
     def __init__(
-        self, reader: ArchiveReader | None = None, erasures: Erasures | None = None, births: KnownBirths | None = None
+        self, reader: ArchiveReader | None = None, erasures: Erasures | None = None, dates: KnownDates | None = None
     ) -> None:
         self.sessions: dict[bytes, Session] = {}  # only those that have changed lately
         self.archive = Archive(reader)
@@ -45,7 +45,7 @@ class Table:
         self.joint_lines: set[int] = set()  # that this process's merges have made, and nobody has served in
         self.cleared: dict[bytes, int] = {}  # by session: a stamp. It is never saved (`replication.doubt`).
         self.erasures = Erasures() if erasures is None else erasures  # the server's
-        self.births = births
+        self.dates = dates  # likewise
         self.dropped_rows: set[bytes] = set()  # that the disk may still show
         self._lent: WeakValueDictionary[bytes, Session] = WeakValueDictionary()  # archived, and still referred to
 
@@ -122,7 +122,7 @@ class Table:
         session = session or self.hold(piece.session)
         if (head := session.head if session else piece.head) is None:
             return False
-        if self._dead(head, piece) and not self.spared(head, piece):
+        if self._dead(head, piece):
             return True
         if session is None:
             if not piece.start:
@@ -194,16 +194,9 @@ class Table:
 
     def erased(self, phone: str, copy: Session | Piece) -> bool:
         """Of a session of that phone, or of a piece from its start."""
-        return self._dead(copy.head, copy) if copy.head else self.erasures.dead(phone, copy.named, copy.origin)
-
-    def spared(self, head: Head, copy: Session | Piece) -> bool:
-        """Whether it began after each erasure that would take it. If so, it now names them."""
-        return self.births is not None and self.births.spare(self.erasures, head, copy)
-
-    def name_erasures(self, owners: Collection[bytes]) -> list[Session]:
-        """Call first when an erasure of these has become known. Returns the later sessions, which now name it."""
-        doomed = [each for each in self.erasable_by(owners) if self._dead(each.head, each)]
-        return [each for each in doomed if self.spared(each.head, each)]
+        if copy.head:
+            return self._dead(copy.head, copy)
+        return self.erasures.dead(phone, copy.named, copy.origin, born=copy.born)
 
     def erase(self, owners: Collection[bytes]) -> list[Session]:
         """Call when an erasure of these has become known. Returns the sessions that go."""
@@ -299,7 +292,7 @@ class Table:
         return list(self.sessions.values())
 
     def _dead(self, head: Head, copy: Session | Piece) -> bool:
-        return self.erasures.dead(head.phone, copy.named, copy.origin, head.request.user)
+        return self.erasures.dead(head.phone, copy.named, copy.origin, head.request.user, copy.born)
 
     def awaited(self, name: bytes) -> Session | None:
         if name != waits.LATEST_NOTICE:

@@ -4,13 +4,12 @@ from collections import deque
 from dataclasses import dataclass, field
 from math import inf
 
-from draftcell.cell.erasures.ages import AgeExchange
-from draftcell.cell.erasures.dating import Dating
 from draftcell.cell.peers import Peers
-from draftcell.protocol.erasures import ERASURE_BYTES, MOST_WANTED, Ages, AskAges, ErasureNews
+from draftcell.protocol.erasures import ERASURE_BYTES, MOST_WANTED, ErasureNews, Today
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.replication.timing import ANSWER_S
-from draftcell.sessions.erasures import Erasures, from_part, unpack
+from draftcell.sessions.erasures import Erasures, from_part
+from draftcell.sessions.known_dates import KnownDates
 
 MOST_PASSED_BYTES = 100 * ERASURE_BYTES  # for more, the sums are shorter
 MOST_HELD = 1000  # messages. Any may be lost.
@@ -23,23 +22,21 @@ class ServerAhead:
 
     sums: bytes = b""
     ask_at: float = -inf
-    sent: list[bytes] = field(default_factory=list)  # erasures that had to wait for an age
     held: deque[tuple[Member, PeerMessage]] = field(default_factory=lambda: deque(maxlen=MOST_HELD))
 
 
 class ErasureLinks:
     """Stands between `Peers` and its receiver, and owns the messages that wait for a sender's erasures."""
 
-    def __init__(self, erasures: Erasures, peers: Peers, dating: Dating, ages: AgeExchange) -> None:
+    def __init__(self, erasures: Erasures, peers: Peers, dates: KnownDates) -> None:
         self._erasures = erasures
         self._peers = peers
-        self._dating = dating
-        self._ages = ages
+        self._dates = dates
         self._ahead: dict[str, ServerAhead] = {}
         self._empty_at = peers.clock.time() + TEXTS_KEPT_S
         self._deliver, peers.receive = peers.receive, self._receive
         erasures.listeners.insert(0, self._pass_on)  # before anything that the others may send
-        peers.opening = lambda: [ErasureNews(0, sums=erasures.sums)] if erasures else []
+        peers.opening = self._opening
 
     def tick(self, now: float) -> None:
         peers = self._peers
@@ -50,38 +47,36 @@ class ErasureLinks:
         for name, ahead in list(self._ahead.items()):
             if name not in peers.inbound:
                 del self._ahead[name]
-            elif any(map(self._dating.waits, ahead.sent)):
-                continue
             elif not (lacking := self._erasures.lacking(ahead.sums)):
                 for sender, message in self._ahead.pop(name).held:
                     self._deliver(sender, message)
             elif now >= ahead.ask_at:
                 ahead.ask_at = now + ANSWER_S + peers.round_trip_s(name)
                 wanted = bytes(from_part(lacking, peers.newest[name][0].start)[:MOST_WANTED])
-                self._ages.ask(peers.newest[name][0].name)
                 peers.send_to(name, ErasureNews(0, wanted=wanted), one_off=True)
+
+    def _opening(self) -> list[PeerMessage]:
+        """A process that has just started must hear a date before it leads, even if the store is out of reach."""
+        today = Today(0, self._dates.for_peers())
+        return [today, ErasureNews(0, sums=self._erasures.sums)] if self._erasures else [today]
 
     def _receive(self, sender: Member, message: PeerMessage) -> None:
         name = self._peers.processes.get(sender, sender.name)  # each worker of a server has a set of its own
         if type(message) is ErasureNews:
             self._hear(name, message)
             self.tick(self._peers.clock.time())
-        elif name in self._ahead and not isinstance(message, AskAges | Ages):  # those have no text, and must come first
+        elif type(message) is Today:
+            self._dates.hear_peer(message.date)
+        elif name in self._ahead:
             self._ahead[name].held.append((sender, message))
         else:
             self._deliver(sender, message)
 
     def _hear(self, name: str, news: ErasureNews) -> None:
-        erasures, now = self._erasures, self._peers.clock.time()
-        self._dating.take(news.erasures, news.ages_s)
-        if self._dating.waits(news.erasures):
-            self._ahead.setdefault(name, ServerAhead()).sent.append(news.erasures)
-        if news.undated:
-            self._dating.answer(name, unpack(news.undated))
+        erasures = self._erasures
+        erasures.add(news.erasures)
         if news.wanted:
-            packed = erasures.packed(news.wanted)
-            answer = ErasureNews(0, packed, erasures.sums, ages_s=erasures.ages_s(packed, now))
-            self._peers.send_to(name, answer, one_off=True)
+            self._peers.send_to(name, ErasureNews(0, erasures.packed(news.wanted), erasures.sums), one_off=True)
         if news.sums:
             ahead = self._ahead.setdefault(name, ServerAhead())
             ahead.sums = news.sums
@@ -89,9 +84,6 @@ class ErasureLinks:
                 ahead.ask_at = -inf
 
     def _pass_on(self, new: bytes) -> None:
-        erasures, now = self._erasures, self._peers.clock.time()
-        news = ErasureNews(0, sums=erasures.sums)
-        if len(new) <= MOST_PASSED_BYTES:
-            news = ErasureNews(0, new, ages_s=erasures.ages_s(new, now))
+        news = ErasureNews(0, new) if len(new) <= MOST_PASSED_BYTES else ErasureNews(0, sums=self._erasures.sums)
         for name in list(self._peers.outbound):
             self._peers.send_to(name, news, one_off=True)

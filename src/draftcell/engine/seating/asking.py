@@ -6,6 +6,7 @@ from draftcell.engine.limits import Limit
 from draftcell.engine.seating.admission import RETRY_S, doubted
 from draftcell.engine.seating.answers import Answers
 from draftcell.engine.seating.arrivals import Arrivals
+from draftcell.engine.seating.birth import birth_of
 from draftcell.engine.seating.composer import MissingTextError, UnknownNoticeError
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.desk import Clerk, Desk
@@ -15,16 +16,13 @@ from draftcell.engine.seating.usher import Usher
 from draftcell.engine.seating.vetting import Vetting, unfit
 from draftcell.models.base import UNVETTED
 from draftcell.protocol.engines import EngineProfile
-from draftcell.protocol.peer import UNKNOWN_BIRTH, Departure, Fetched, Head
+from draftcell.protocol.peer import Departure, Fetched, Head
 from draftcell.protocol.phone import (
     Ask,
-    Blocks,
-    Compose,
     Error,
     NamingRefuse,
     Request,
     Resume,
-    Said,
 )
 from draftcell.protocol.requests import OVER_CACHE
 from draftcell.replication.catch_up import Adopted
@@ -177,21 +175,9 @@ class Asking(Clerk):
             self._arrivals.adopted(Adopted([], [session]), now)
             session.start_over()
         session.engine = engine.identity
-        session.born = self._birth(ask)
+        session.born = birth_of(ask, self._table)
         self._rules.opened(session, now)
         self._usher.seat(connection, resume, session, now, new=True)
-
-    def _birth(self, ask: Ask) -> int:
-        """A session that quotes earlier ones is as old as they are. Text from a gateway's memory has no known age."""
-        births, circle = self._table.births, ask.request.circle
-        if births is None or (circle is not None and circle.erasures is not None):
-            return UNKNOWN_BIRTH
-        age_s = 0.0
-        for passage in ask.passages if isinstance(ask, Compose) else ():
-            if isinstance(passage, Blocks | Said):
-                quoted = self._table.get(passage.session)
-                age_s = max(age_s, births.age_s(quoted.born if quoted else UNKNOWN_BIRTH))
-        return births.birth(age_s)
 
     def _against_the_rules(
         self, connection: PhoneConnection, ask: Ask, request: Request, engine: EngineProfile, now: float

@@ -22,7 +22,6 @@ from draftcell.protocol.peer import OPERATOR, Behind, Carried, Departure, Fetch,
 from draftcell.protocol.phone import LONG_SILENT, Ask, Resume
 from draftcell.replication.context import Context
 from draftcell.replication.timing import ABSENT_S
-from draftcell.sessions.births import missed_s
 from draftcell.sessions.running_hash import hash_of
 from draftcell.sessions.session import TOKEN_BYTES, Session
 
@@ -54,7 +53,6 @@ class Migration:
     until: float = 0.0
     detour: bool = False  # as in its `Fetch`
     current: bool = False  # likewise
-    asked: tuple[float, float] = -inf, -inf
 
     @property
     def owner(self) -> str:
@@ -139,7 +137,6 @@ class Migrations:
             if context.copy.table.age_s(connection.origin_missed) > context.copy.retention_s:
                 return False
         migration.cell, migration.after, migration.number = cell, after, next(self._numbers)
-        migration.asked = context.copy.births.now()
         migration.detour = connection.move_overdue
         migration.until = now + ABSENT_S + context.longest_round_trip_s(holders)
         self._migrations[migration.number] = migration
@@ -199,19 +196,9 @@ class Migrations:
         if (migration.resume.session, migration.owner) != (fetched.session, fetched.phone):
             return None
         self.cancel(migration.connection)
-        if fetched.piece is not None:
-            age_s = inf if fetched.age_s is None else fetched.age_s + missed_s(migration.asked, fetched.aged_on)
-            self._date(fetched.piece, age_s, migration)
         if not fetched.left:
             migration.connection.origin_missed = None
         return migration
-
-    def _date(self, piece: Piece, age_s: float, migration: Migration) -> None:
-        """Give it a birth by a stopwatch that this cell's servers know, and spare it from any earlier erasure."""
-        copy = self._context.copy
-        piece.born = copy.births.birth(age_s + copy.births.since_s(migration.asked))
-        if piece.head is not None:
-            copy.table.spared(piece.head, piece)
 
     def guesses(self, resume: Resume, piece: Piece) -> bool:
         """Whether `news` would replace a text that the phone's hash fits too. Only a current request may do that."""

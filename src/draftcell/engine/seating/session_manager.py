@@ -34,7 +34,6 @@ from draftcell.protocol.phone import (
 )
 from draftcell.replication.timing import LIVE_S, NEXT_HEARTBEAT_S
 from draftcell.rules.rulebook import Rulebook
-from draftcell.sessions.session import Session
 
 ERASED = "an operator has erased this phone's sessions"
 
@@ -255,12 +254,6 @@ class SessionManager:
                 if seat.connection is not None and (seat.running or seat.state is STARTING):
                     self._scheduler.outbox.post(seat.connection, Error(seat.ticket, "unknown_session", ERASED))
                 self._usher.free(seat, now)
-        self.flush()
-
-    def spared(self, sessions: list[Session]) -> None:
-        """These outlived an erasure. Send them whole, since a standby that could not tell their age dropped them."""
-        for session in sessions:
-            self._scheduler.outbox.add_piece(session.piece(0))
         self.flush()
 
     def _request(self, connection: PhoneConnection, message: Ask | Resume, now: float) -> None:

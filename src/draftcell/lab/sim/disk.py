@@ -12,7 +12,7 @@ from draftcell.ports import ArchiveChange, Compaction, Stored, Totals
 from draftcell.protocol.peer import OPERATOR, Piece, Rank, encode
 from draftcell.replication import log_format
 from draftcell.sessions.archive import Archive
-from draftcell.sessions.erasures import owner, unpack
+from draftcell.sessions.erasures import owner
 from draftcell.sessions.lines import expired, line_of
 from draftcell.sessions.session import TOKEN_BYTES, version_of
 
@@ -143,7 +143,6 @@ class Folder:
     def __init__(self, world: World, sync_s: float) -> None:
         self.contents: Contents = {}
         self.sync_s = sync_s
-        self.loaded_erasures: set[bytes] = set()  # that a process has started with, and so had without their ages
         self.on_synced: Callable[[int, list[bytes], list[Piece]], object] | None = None  # and what it archived
         self._world = world
         self._process = Process(world)
@@ -188,9 +187,7 @@ class Folder:
         return {cell: Stored(held.entries, held.intact) for cell, held in self.contents.items() if held.entries}
 
     def load_erasures(self) -> bytes:
-        packed = self.contents[ERASURES].erasures if ERASURES in self.contents else b""
-        self.loaded_erasures.update(unpack(packed))
-        return packed
+        return self.contents[ERASURES].erasures if ERASURES in self.contents else b""
 
     def save_erasures(self, packed: bytes, done: Callback) -> None:
         self.append(ERASURES, [packed], done)

@@ -7,7 +7,8 @@ from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol.admin import ERASE_WITHIN_S
 from draftcell.server.purges import erasing
-from draftcell.sessions.erasures import new_id, owner, writes
+from draftcell.sessions.births import new_id
+from draftcell.sessions.erasures import owner, writes
 
 STEP_S = 0.02
 RETRY_S = 0.5
@@ -25,7 +26,6 @@ class EraseCommand:
         self._say = say
         self._phone = str(phone)
         self._packed = owner(self._phone) + new_id(trial.world.date(), trial.world.rng.getrandbits(63))
-        self._began_s = trial.now_s
         self._judged = trial.erasures.begin(self._phone, self._packed)
         self._left = [trial.machines[server.name] for server in trial.fleet.servers]
         self._step(self._run())
@@ -52,9 +52,7 @@ class EraseCommand:
     def _record(self) -> bool:
         store, parts = self._trial.store, [self._packed[0]]
         steps = writes(parts, store.erasures(parts), self._packed)
-        if recorded := not store.outages[None] and all(map(store.write_erasures, steps)):
-            store.leases.setdefault(self._packed, store.world.now)
-        return recorded
+        return not store.outages[None] and all(map(store.write_erasures, steps))
 
     def _call(self, machine: Machine) -> Steps:
         """Servers hear at different moments, so a rider can move or ask in between."""
@@ -63,8 +61,7 @@ class EraseCommand:
         done: list[Callable[[], bool]] = []
         while process.alive and self._trial.now_s < until_s:
             answering = not process.paused and (machine.parent is None or machine.parent.answering)
-            age_s = self._trial.now_s - self._began_s
-            done = done or [erasing(node, self._packed, age_s) for node in machine.nodes if answering]
+            done = done or [erasing(node, self._packed) for node in machine.nodes if answering]
             if answering and all(each() for each in done):
                 self._judged.heard(machine)
                 self._left.remove(machine)

@@ -13,6 +13,7 @@ for their clocks.
 
 from dataclasses import dataclass, field
 from functools import partial
+from math import inf
 from typing import NamedTuple
 
 from draftcell.lab.sim.erasures import EraseRun
@@ -20,6 +21,7 @@ from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.trial import Trial
 from draftcell.protocol.peer import Member
 from draftcell.protocol.phone import Ack, Admit, Ask, Blocks, Compose, Hello, Resume, Said
+from draftcell.sessions.births import date_of
 
 ROUNDING_S = 1.0  # of a lease's age
 KEPT_PART = 0.8  # of an erasure's age: a tenth is taken off, and clocks may differ by as much again
@@ -79,12 +81,9 @@ class LaterReplies:
 
     def _least_age_s(self, erasure: EraseRun) -> float:
         """That any word of the erasure would give."""
-        store, machines = self._trial.store, self._trial.machines.values()
-        if erasure.packed not in store.leases or erasure.packed in store.undated:
+        store, made_at = self._trial.store, erasure.began_at
+        if date_of(erasure.packed) == inf:
             return 0.0
-        if any(erasure.packed in machine.folder.loaded_erasures for machine in machines):
-            return 0.0
-        made_at = store.leases[erasure.packed]
         part = KEPT_PART if self._quiet_since(made_at) else KEPT_PART_IN_FAULTS
         return part * (store.world.now - made_at - ROUNDING_S)
 

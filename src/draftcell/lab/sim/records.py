@@ -31,8 +31,7 @@ class RecordStore:
         self.severed: Counter[str] = Counter()  # likewise, for one server's
         self.restored_in = 0  # the era that the last restore began
         self.forgotten: set[bytes] = set()  # the erasures that a restore has ever taken from it
-        self.leases: dict[bytes, float] = {}  # by erasure: when its age began
-        self.undated: set[bytes] = set()  # the erasures whose age a server has asked for in vain
+        self.date_error_s = 0.0
         self.puts: Counter[int] = Counter()
         self.reads = 0
         self.swaps = 0
@@ -52,6 +51,10 @@ class RecordStore:
         self.era += 1
         return self.cut_off(None)
 
+    def date(self) -> float:
+        """In whole seconds, like etcd's."""
+        return (self.world.date() + self.date_error_s) // 1
+
     def reading(self, cell: int, name: str = "") -> Reading:
         return Reading(self.values.get(cell), f"{self.era} {self.severed[name]}", self.puts[cell])
 
@@ -60,8 +63,6 @@ class RecordStore:
         return StoredErasures(b"".join(listed), self.values.get(ERASURE_SUMS))
 
     def write_erasures(self, write: ErasureWrite) -> bool:
-        for erasure, age_s in write.ages_s:
-            self.leases.setdefault(erasure, self.world.now - age_s)
         if landed := write.old_sums == self.values.get(ERASURE_SUMS):
             self.values |= {ERASURES: self.values.get(ERASURES, b"") + write.packed, ERASURE_SUMS: write.sums}
             self.snapshots.append(dict(self.values))
@@ -115,9 +116,8 @@ class RecordClient:
         store.reads += 1
 
         def serve() -> Callable[[], object]:
-            return partial(
-                done, store.reading(cell, self._name)._replace(erasure_sums=store.values.get(ERASURE_SUMS, b""))
-            )
+            sums = store.values.get(ERASURE_SUMS, b"")
+            return partial(done, store.reading(cell, self._name)._replace(erasure_sums=sums, date=store.date()))
 
         self._call(serve, failed)
 
@@ -126,16 +126,6 @@ class RecordClient:
     ) -> None:
         self._store.reads += 1
         self._call(lambda: partial(done, self._store.erasures(parts)), failed)
-
-    def read_ages(self, erasures: list[bytes], done: Callable[[dict[bytes, float]], object]) -> None:
-        world, leases = self._store.world, self._store.leases
-        self._store.reads += 1
-        answered = self._call(
-            lambda: partial(done, {each: world.now - leases.get(each, world.now) for each in erasures}),
-            lambda reason: done({}),
-        )
-        if not answered:
-            self._store.undated.update(erasures)
 
     def write_erasures(
         self, write: ErasureWrite, done: Callable[[bool], object], failed: Callable[[str], object]

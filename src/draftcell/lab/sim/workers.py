@@ -100,9 +100,8 @@ class SimWorker:
 
     def save_erasures(self, packed: bytes, done: Callback) -> None:
         self.parent.folder.save_erasures(packed, self._written(done))
-        ages_s = self.node.erasures.ages_s(packed, self.process.time())
         for other in self.parent.running():
-            other.port.down(partial(other.node.dating.take, packed, ages_s))
+            other.port.down(partial(other.node.erasures.add, packed))
 
     def _written(self, done: Callback) -> Callback:
         def landed() -> None:

@@ -47,9 +47,6 @@ class World:
     def date(self) -> float:
         return BIRTH_DATE_S + self.now - BIRTH_S
 
-    def boot(self) -> tuple[str, float]:
-        return "", 0.0
-
     def cpu_s(self) -> float:
         return 0.0
 
@@ -99,10 +96,6 @@ class Process:
 
     def date(self) -> float:
         return self._world.date() + self.date_error_s
-
-    def boot(self) -> tuple[str, float]:
-        """Each life has a new clock, as if its machine had lost power."""
-        return "", 0.0
 
     def cpu_s(self) -> float:
         return self.busy_s

@@ -13,7 +13,7 @@ from aiohttp.typedefs import Handler
 
 from draftcell.errors import UserError
 from draftcell.logbook.record import COVERS
-from draftcell.protocol.admin import Concern, Erased, ServerStatus
+from draftcell.protocol.admin import Concern, Erased, ServerDate, ServerStatus
 from draftcell.server.admin import CELL, MOST_BODY_BYTES
 from draftcell.server.hub.crew import STARTING
 from draftcell.server.hub.life import WorkerLife
@@ -77,6 +77,14 @@ class ParentAdmin:
             edition = max((part.edition for part in parts), key=edition_number)
             erased = Erased(sum(part.sessions for part in parts), all(part.recorded for part in parts), edition)
             answer.body = msgspec.json.encode(erased)
+        return answer
+
+    async def date_for_erasure(self, request: web.Request) -> web.Response:
+        answers = await self._read(request)
+        if (answer := _worst(answers)).status == web.HTTPOk.status_code:
+            parts = [msgspec.json.decode(_body(each), type=ServerDate) for each in answers.values()]
+            latest = ServerDate(max(part.date for part in parts), max(part.born_on for part in parts))
+            answer.body = msgspec.json.encode(latest)
         return answer
 
     async def through_one(self, request: web.Request) -> web.Response:
@@ -243,6 +251,7 @@ def parent_app(parent: "Parent") -> web.Application:
             web.delete("/drain", admin.drain),
             web.delete("/sessions", admin.command),
             web.post("/erase", admin.erase),
+            web.post("/erase/date", admin.date_for_erasure),
             web.route("*", CELL + "/{rest:.*}", admin.passed),
             web.route("*", "/{rest:.*}", admin.passed),
         ]

@@ -62,7 +62,7 @@ class WorkerLife:
         self.briefed, brief = True, parent.brief(self.number, self.standing)
         await self.channel.ask("start", brief)
         self.started = True
-        self.channel.tell("erased", parent.erasures.known[len(brief.erasures) :], {})
+        self.channel.tell("erased", parent.erasures.known[len(brief.erasures) :])
 
     async def open(self, desks: list[socket.socket]) -> None:
         await self.channel.ask("open")
@@ -140,8 +140,8 @@ class Calls:
         if (link := self._life.peers.links.pop(number, None)) is not None:
             link.close(reason)
 
-    async def save_erasures(self, packed: bytes, ages_s: dict[bytes, float]) -> None:
-        await self._parent.erasures.save(packed, ages_s, self._life.number)
+    async def save_erasures(self, packed: bytes) -> None:
+        await self._parent.erasures.save(packed)
 
     async def obey(self, order: Order, body: bytes) -> str:
         return await self._parent.keeper.obey(order, body)

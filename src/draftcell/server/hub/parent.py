@@ -139,7 +139,7 @@ class Parent:
             self.owner.terms(number, WorkerDemand()),
             self._binding.lineage,
             self._binding.expected,
-            self.erasures.saved,
+            self.erasures.known,
             self.fronts[0].files,
             standing._replace(draining=standing.draining or self.crew.ending),
         )
@@ -212,7 +212,7 @@ class Parent:
         await self._binding.start(Adoption(data, fleet.retention_s, model, verifier))
         trial.save()
         self._stack.callback(os.close, share_folder(data, fleet.retention_s))
-        self.erasures = SharedErasures(file := ErasureLog(data), partial(self.crew.tell, "erased"), self.workers.count)
+        self.erasures = SharedErasures(file := ErasureLog(data), partial(self.crew.tell, "erased"))
         self._stack.callback(asyncio.create_task(file.run()).cancel)
         self.owner = VerifierOwner(
             verifier, self._clock, self.workers.count, process.batch_recorder(self._config, verifier)

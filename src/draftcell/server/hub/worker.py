@@ -56,7 +56,6 @@ class FromWorker:
 
     def __init__(self, channel: Channel, brief: Brief, fronts: list[FrontEnd]) -> None:
         self.files = brief.files
-        self.ages_s: Callable[[bytes], dict[bytes, float]] = lambda packed: {}  # of those erasures
         self._channel = channel
         self._erasures = brief.erasures
         self._fronts = fronts
@@ -71,7 +70,7 @@ class FromWorker:
         return self._erasures
 
     def save_erasures(self, packed: bytes, done: Callable[[], object]) -> None:
-        saving = self._channel.ask("save_erasures", packed, self.ages_s(packed))
+        saving = self._channel.ask("save_erasures", packed)
         saving.add_done_callback(lambda saved: saved.exception() or done())
 
     async def reload(self, fleet: Fleet) -> None:
@@ -117,7 +116,6 @@ class HubWorker:
         stack.callback((disk := DataFolder(launch.data, fleet.retention_s, partial(_end, DAMAGED), part)).close)
         holdings = process.NodeParts(self._verifier, store, binding, records, disk, parent)
         self._node = process.start_node(config, clock, holdings, self._obey, stack, None, (brief.workers, brief.number))
-        parent.ages_s = lambda packed: self._node.erasures.ages_s(packed, clock.time())
         self._reloader = process.follow_files(config, self._node, store, parent, stack)
         self._node.succeed(brief.standing)
         self.report()
@@ -180,8 +178,8 @@ class HubWorker:
     def crowded(self, part: float) -> None:
         self._node.crowded = part
 
-    def erased(self, packed: bytes, ages_s: dict[bytes, float]) -> None:
-        self._node.dating.take(packed, ages_s)
+    def erased(self, packed: bytes) -> None:
+        self._node.erasures.add(packed)
 
     def peer_opened(self, number: int, address: str) -> None:
         self._peers[number] = self._node.accept_peer(PassedLink(self.channel, self._peers, number, address))
