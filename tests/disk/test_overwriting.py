@@ -37,6 +37,7 @@ from draftcell.lab.check.target import target_reply
 from draftcell.net.clock import RealClock
 from draftcell.ports import Stored
 from draftcell.replication.session_log import SessionLog
+from draftcell.sessions.births import new_birth, new_id
 from draftcell.sessions.erasures import ID_BYTES, Erasures, owner, owners
 
 
@@ -52,6 +53,7 @@ ARCHIVED = [bobs(1, prefix=("<shared>",)), adas(2, prefix=("<shared>", "<private
 RUNNING = [adas(5, stop=9, prefix=("<private logged>",)), bobs(6, stop=9, prefix=("<shared>",)), adas(7, stop=9)]
 LIVE = by_id(each for each in ARCHIVED + RUNNING if each.head.phone == "bob")
 ERASURE = owner("ada") + bytes(ID_BYTES)
+DATED_ERASURE = owner("ada") + new_id(1000.0, 0)
 
 
 class Disk:
@@ -192,7 +194,7 @@ def test_expired_text_leaves_files_that_have_live_text_too(tmp_path, disk, long_
 
 @pytest.mark.parametrize("alone", [False, True])
 def test_a_reply_that_came_after_the_erasure_stays(tmp_path, disk, alone):
-    later = adas(1)
+    (later := adas(1)).born = new_birth(2000.0)
 
     async def run():
         async with opened(tmp_path) as (_, copy):
@@ -200,7 +202,8 @@ def test_a_reply_that_came_after_the_erasure_stays(tmp_path, disk, alone):
             copy.erase(set())  # after which only the archive has them
             await synced(copy)
             disk.full = True
-            copy.erase({owner("ada")}, [copy.table.get(later.session)])
+            copy.table.erasures.add(DATED_ERASURE)
+            copy.erase({owner("ada")})
             await disk.tried()
             assert on_disk(tmp_path)[later.session] == later
             disk.full = False
@@ -221,21 +224,21 @@ async def start_full(path, disk):
 
 @pytest.mark.parametrize("stop", [9, 20])
 @pytest.mark.parametrize("archived", [False, True])
-def test_the_write_that_drops_a_spared_replys_old_copy_saves_its_new_one(tmp_path, stop, archived):
+def test_a_spared_reply_outlasts_a_crash_just_after_the_erasures_first_write(tmp_path, stop, archived):
     async def run():
         copy = SessionLog(0, folder := WaitingDisk(tmp_path), RealClock(), Stored([]), 900)
-        take(copy, later := adas(1, stop=stop))
+        (later := adas(1, stop=stop)).born = new_birth(2000.0)
+        take(copy, later)
         if archived:
             copy.table.follow(60)
             copy.erase(set())
         folder.finish()
-        copy.table.erasures.add(ERASURE)
-        (session := copy.table.get(later.session)).named = later.named = bytes(ID_BYTES)
-        copy.erase({owner("ada")}, [session])
+        copy.table.erasures.add(DATED_ERASURE)
+        copy.erase({owner("ada")})
         while len(folder._writes) > 1:
             folder._writes.pop()
         folder.finish()
-        assert on_disk(tmp_path, Erasures(ERASURE)) == by_id([later])
+        assert on_disk(tmp_path, Erasures(DATED_ERASURE)) == by_id([later])
 
     asyncio.run(run())
 

@@ -1,9 +1,8 @@
 """`erase` deletes only what it is meant to, on real servers."""
 
 import asyncio
-import fcntl
-import shutil
 import time
+from types import SimpleNamespace
 
 import pytest
 from real_fleet import contents, first_tokens, real_fleet
@@ -11,42 +10,54 @@ from real_fleet import contents, first_tokens, real_fleet
 from draftcell.cli.erase import erase
 from draftcell.protocol.phone import Request
 from draftcell.records.client import opened
-from draftcell.records.sqlite import SqliteStore
+from draftcell.sessions.births import date_of, new_id
+from draftcell.sessions.erasures import owner
 from draftcell.settings import RecordSettings
 
 pytestmark = pytest.mark.cluster
 
-LATER_BY_S = 10  # so the rest of the test may take 40 s, and the clocks still show the order
+LATER_BY_S = 3
 
 
 @pytest.mark.parametrize(
     ("workers", "restarts"), [({}, ""), ({"a": 3}, ""), ({}, "abc")], ids=["plain", "a hub", "all have restarted"]
 )
-def test_the_command_tells_servers_how_old_an_unfinished_erasure_is(tmp_path, monkeypatch, workers, restarts):
-    async def true_age(store, erasure):
-        return time.monotonic() - erased_at
-
-    def kept(erasure_id):
-        with pytest.raises(SystemExit, match="0"):
-            erase("rider", id=erasure_id, fleet=fleet.file, timeout_s=60)
-        return any(b"<later>" in data for data in contents(tmp_path / "a").values())
+def test_finishing_an_erasure_takes_the_earlier_reply_and_spares_the_later_one(tmp_path, workers, restarts):
+    def kept(*options):
+        assert fleet.run("erase", "rider", "--timeout-s", 60, *options).returncode == 0
+        files = contents(tmp_path / "a").values()
+        return [text for text in ("<earlier>", "<later>") if any(text.encode() in data for data in files)]
 
     with real_fleet(tmp_path, workers=workers) as fleet:
-        store = tmp_path / "records.sqlite"
-        with (tmp_path / "records.sqlite-era").open() as note, monkeypatch.context() as earlier_run:
-            fcntl.flock(note, fcntl.LOCK_EX)  # the servers cannot read the store, so the command is given a copy
-            copy, erased_at = shutil.copy(store, tmp_path / "copy.sqlite"), time.monotonic()
-            earlier_run.setattr("draftcell.cli.erase.opened", lambda _: opened(RecordSettings(sqlite=str(copy))))
-            earlier_run.setattr(SqliteStore, "age_s", true_age)
-            time.sleep(LATER_BY_S)
-            asyncio.run(first_tokens(fleet, Request("<later>", 1, 20)))
-            for name in restarts:
-                fleet.kill(name)
-            for name in restarts:
-                fleet.start(name)
-            fleet.opened()
-            assert kept("0" * 16)
-        assert not kept(None)
+        asyncio.run(first_tokens(fleet, Request("<earlier>", 1, 20)))
+        unheard = new_id(time.time(), 0).hex()
+        time.sleep(LATER_BY_S)
+        asyncio.run(first_tokens(fleet, Request("<later>", 1, 20)))
+        for name in restarts:
+            fleet.kill(name)
+        for name in restarts:
+            fleet.start(name)
+        fleet.opened()
+        assert kept("--id", unheard) == ["<later>"]
+        assert kept() == []
+
+
+@pytest.mark.parametrize("workers", [{}, {"a": 3}], ids=["plain", "a hub"])
+def test_a_command_whose_date_is_behind_goes_by_the_one_server_that_it_reaches(tmp_path, monkeypatch, capsys, workers):
+    with real_fleet(tmp_path, workers=workers) as fleet:
+        for name in "bc":
+            fleet.kill(name)
+        monkeypatch.setattr(
+            "draftcell.admin.dating.opened", lambda _: opened(RecordSettings(sqlite=str(tmp_path / "no")))
+        )
+        monkeypatch.setattr(
+            "draftcell.admin.dating.time", SimpleNamespace(monotonic=time.monotonic, time=lambda: 1000.0)
+        )
+        began = time.time()
+        with pytest.raises(SystemExit, match="3"):
+            erase("rider", fleet=fleet.file, timeout_s=1)
+        erasure = owner("rider") + bytes.fromhex(capsys.readouterr().out.split()[1])
+        assert began <= date_of(erasure) <= time.time()
 
 
 def test_a_file_that_cannot_be_read_fails_an_erasure_and_goes_only_with_the_whole_folder(tmp_path):

@@ -1,156 +1,145 @@
-"""A session's age is never understated, whichever process works it out and whatever the clocks have done."""
+"""The dates that order a session and an erasure."""
 
-import re
-from dataclasses import dataclass
 from math import inf
 
+import msgspec
 import pytest
 from folders import piece
-from msgspec.structs import replace
 
-from draftcell.protocol.admin import ERASURE_ID
-from draftcell.protocol.peer import UNKNOWN_BIRTH
-from draftcell.sessions.births import KnownBirths
-from draftcell.sessions.erasures import Erasures, date_of, new_id, owner
-from draftcell.sessions.table import Table
+from draftcell.cell.erasures.store import parts_to_read
+from draftcell.protocol.erasures import UNKNOWN_BIRTH
+from draftcell.protocol.peer import Piece
+from draftcell.sessions.births import born_on, date_of, new_birth, new_id
+from draftcell.sessions.erasures import Erasures, owner
+from draftcell.sessions.known_dates import READINGS_KEPT, KnownDates
+
+NOON = 1_800_000_000.0
+STOPWATCH_OF_0_7 = (5 << 40) + 12345
+ID_OF_0_7 = b"\x7d" + (int(NOON * 16) << 20).to_bytes(7)
 
 
-@dataclass
-class Clocks:
-    steady_s: float
-    date_s: float = 1e9
-    rate: float = 1.0
-    boot_name: str = ""
-    booted_at: float = 0.0
+class Clock:
+    """A machine's two clocks."""
+
+    def __init__(self, date=NOON):
+        self.steady_s, self.on = 77.0, date
 
     def time(self):
         return self.steady_s
 
     def date(self):
-        return self.date_s
+        return self.on
 
-    def boot(self):
-        return self.boot_name, self.booted_at
-
-
-def let_pass(seconds, *clocks):
-    for each in clocks:
-        each.steady_s += seconds * each.rate
-        each.date_s += seconds
-
-
-def tell(teller, asker):
-    asker.hear(teller.after(0, asker.now())[0], asker.now())
+    def count(self, steady_s, date_s):
+        self.steady_s, self.on = self.steady_s + steady_s, self.on + date_s
 
 
 @pytest.mark.parametrize(
-    ("dates", "age_s"),
-    [((1e9, 1e9, 1e9), 60), ((2e9, 1e9, 5.0), 60), ((1e9, 1e9, 1e9 + 500), 560)],
-    ids=["dates agree", "each hearer is behind", "the teller may have been frozen"],
-)
-def test_an_age_is_known_after_its_opener_and_the_first_to_hear_have_gone(dates, age_s):
-    clocks = Clocks(5.0, dates[0]), Clocks(7000.0, dates[1]), Clocks(90.0, dates[2])
-    opener, second, third = map(KnownBirths, clocks)
-    birth = opener.birth()
-    assert second.age_s(birth) == second.age_s(UNKNOWN_BIRTH) == inf
-    let_pass(30, *clocks)
-    tell(opener, second)
-    let_pass(30, *clocks)
-    tell(second, third)
-    assert third.age_s(birth) == pytest.approx(age_s, abs=0.2)
-
-
-def test_an_answer_that_lay_in_a_socket_makes_no_session_younger():
-    clocks = Clocks(5.0), Clocks(100.0)
-    opener, asker = map(KnownBirths, clocks)
-    birth, asked = opener.birth(9.0), asker.now()
-    answer, _ = opener.after(0, asked)
-    let_pass(60, *clocks)
-    asker.hear(answer, asked)
-    assert asker.age_s(birth) == pytest.approx(69, abs=0.2)
-
-
-def test_a_fast_stopwatch_makes_no_session_younger_that_began_after_the_last_word_of_it():
-    clocks = Clocks(5.0, rate=1.1), Clocks(100.0)
-    opener, other = map(KnownBirths, clocks)
-    tell(opener, other)
-    let_pass(100, *clocks)
-    birth = opener.birth()
-    let_pass(20, *clocks)
-    assert 20 <= other.age_s(birth) < 22
-
-
-def test_a_machines_sleep_counts():
-    sleeper, awake = Clocks(5.0), Clocks(100.0)
-    opener, other = KnownBirths(sleeper), KnownBirths(awake)
-    birth = opener.birth()
-    sleeper.date_s += 600
-    let_pass(600, awake)
-    tell(opener, other)
-    assert min(opener.age_s(birth), other.age_s(birth)) >= 600
-    assert other.age_s(opener.birth()) < 1
-
-
-@pytest.mark.parametrize(
-    ("later", "age_s"),
+    ("born", "erasure_id", "dead"),
     [
-        (Clocks(9080.0, 1e9 + 30, boot_name="first", booted_at=9000.0), 30),
-        (Clocks(80.0, 1e9 + 30, boot_name="second"), inf),
-        (Clocks(80.0, 1e9 + 630, boot_name="first"), inf),
+        (new_birth(NOON - 5), new_id(NOON, 1), True),
+        (new_birth(NOON + 1), new_id(NOON, 1), True),
+        (new_birth(NOON + 1.2), new_id(NOON, 1), False),
+        (new_birth(NOON + 3600), new_id(None, 2**63 - 1), True),
+        (new_birth(NOON + 3600), ID_OF_0_7, True),
+        (new_birth(1e30), new_id(1e30, 1), True),
+        (new_birth(-inf), new_id(0, 1), True),
+        (UNKNOWN_BIRTH, new_id(0, 1), True),
+        (STOPWATCH_OF_0_7, new_id(0, 1), True),
     ],
-    ids=["same boot", "another boot", "after a sleep"],
 )
-def test_a_new_process_knows_an_age_only_if_its_machine_has_run_ever_since(later, age_s):
-    birth = KnownBirths(Clocks(50.0, boot_name="first")).birth()
-    assert KnownBirths(later).age_s(birth) == pytest.approx(age_s, abs=0.2)
+def test_a_session_outlives_an_erasure_only_if_its_date_is_over_a_second_later(born, erasure_id, dead):
+    erasures = Erasures(owner("ada") + erasure_id)
+    assert erasures.dead("ada", b"", born=born) == erasures.dead("gateway", b"", user=owner("ada"), born=born) == dead
+    assert not erasures.dead("ada", erasure_id, born=born)
 
 
-@pytest.mark.parametrize("put_right", [False, True])
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_freeze_spares_no_earlier_session_although_the_server_restarts_as_it_wakes(restarts, put_right):
-    clocks = Clocks(50.0, boot_name="first")
-    births = KnownBirths(clocks)
-    earlier = replace(piece(1), born=births.birth())
-    let_pass(3, clocks)
-    erasure = owner("phone") + new_id(clocks.date() + 1, 0)  # a second into a freeze of a minute
-    clocks.date_s += 60 * put_right
-    if restarts:
-        births = KnownBirths(clocks)
-    later = replace(piece(2), born=births.birth()) if put_right else None
-    let_pass(5, clocks)
-    (erasures := Erasures(erasure)).note_ages({erasure: 64.0}, clocks.time())
-    assert not births.spare(erasures, earlier.head, earlier)
-    assert later is None or births.spare(erasures, later.head, later)
+def test_it_must_outlive_each_erasure_that_it_does_not_name():
+    early, late = new_id(NOON - 60, 1), new_id(NOON + 60, 1)
+    erasures = Erasures(owner("ada") + early + owner("ada") + late)
+    assert [erasures.dead("ada", named, born=new_birth(NOON)) for named in (b"", early, late)] == [True, True, False]
 
 
-@pytest.mark.parametrize("date", [1.8e9, 1.8e9 + 0.01, 4.2e9])
-@pytest.mark.parametrize("drawn", [0, 2**63 - 1])
-def test_an_id_holds_its_date_rounded_up(date, drawn):
-    erasure_id = new_id(date, drawn)
-    assert re.match(ERASURE_ID, erasure_id.hex()) and date <= date_of(owner("phone") + erasure_id) < date + 0.1
+def test_a_birth_is_rounded_down_and_an_erasures_date_up():
+    assert (
+        born_on(new_birth(NOON + 0.03), for_user=True)
+        == NOON
+        < NOON + 0.03
+        < date_of(bytes(12) + new_id(NOON + 0.03, 1))
+    )
 
 
-@pytest.mark.parametrize("boot", ["", "named"])
-@pytest.mark.parametrize("clock", ["steady_s", "date_s"])
-@pytest.mark.parametrize("jump_s", [3600, -3600])
-def test_a_jump_of_the_openers_clock_makes_no_session_younger(clock, jump_s, boot):
-    clocks = Clocks(9000.0, boot_name=boot), Clocks(100.0)
-    opener, other = map(KnownBirths, clocks)
-    before = opener.birth()
-    tell(opener, other)
-    setattr(clocks[0], clock, getattr(clocks[0], clock) + jump_s)
-    after = opener.birth()
-    let_pass(50, *clocks)
-    assert min(other.age_s(before), other.age_s(after)) >= 50
-    tell(opener, other)
-    assert min(other.age_s(before), other.age_s(after)) >= 50
+@pytest.mark.parametrize(
+    ("quoted", "for_phone", "for_user"),
+    [
+        ([], NOON, NOON),
+        ([(new_birth(NOON - 60), True)], NOON - 60, NOON - 60),
+        ([(new_birth(NOON - 60), False)], NOON - 60, NOON),
+        ([(new_birth(NOON - 60), False), (new_birth(NOON - 9), True)], NOON - 60, NOON - 9),
+        ([(new_birth(NOON - 9, [(new_birth(NOON - 60), False)]), True)], NOON - 60, NOON - 9),
+        ([(new_birth(NOON + 60), True)], NOON, NOON),
+        ([(STOPWATCH_OF_0_7, False)], 0, NOON),
+        ([(STOPWATCH_OF_0_7, True)], -inf, -inf),
+    ],
+)
+def test_a_quote_makes_a_session_older_for_the_erasures_that_take_its_source(quoted, for_phone, for_user):
+    (saved := piece(1)).born = new_birth(NOON, quoted)
+    born = msgspec.msgpack.decode(msgspec.msgpack.encode(saved), type=Piece).born
+    assert (born_on(born, for_user=False), born_on(born, for_user=True)) == (for_phone, for_user)
 
 
-@pytest.mark.parametrize("earlier_first", [False, True])
-def test_a_reply_that_keeps_an_earlier_copys_further_tokens_is_as_old_as_that_copy(earlier_first):
-    earlier, later = replace(piece(1, stop=9), rank=(1, 1), born=100), replace(piece(1, stop=3), rank=(2, 1), born=200)
-    table = Table()
-    for each in (earlier, later) if earlier_first else (later, earlier):
-        assert table.merge(each)
-    session = table.get(earlier.session)
-    assert (len(session.tokens), session.born) == (9, earlier.born)
+@pytest.mark.parametrize(
+    ("own_s", "store_s", "peer_s", "earliest_s", "latest_s"),
+    [
+        (0, None, None, -inf, 0),
+        (3600, 0, None, 0, 3600),
+        (3600, None, 0, 0, 3600),
+        (0, 3600, None, 0, 3600),
+        (3600, 3600, 0, 0, 3600),
+        (-3600, 0, 0, -3600, 0),
+    ],
+)
+def test_a_birth_has_the_earliest_of_the_clocks_and_an_erasure_the_latest(own_s, store_s, peer_s, earliest_s, latest_s):
+    dates = KnownDates(Clock(NOON + own_s))
+    if store_s is not None:
+        dates.hear_store(NOON + store_s)
+    if peer_s is not None:
+        dates.hear_peer(NOON + peer_s)
+    assert (dates.earliest(), dates.latest()) == (NOON + earliest_s, NOON + latest_s)
+
+
+@pytest.mark.parametrize(
+    ("steady_s", "date_s", "counted_s"),
+    [(100, 100, 99.9), (100, 3700, 99.9), (3700, 100, 96.3), (0, 0, 0), (100, -3500, -3500.1)],
+    ids=["both run", "the date jumps on", "the steady clock does", "a freeze", "the date is put back"],
+)
+def test_a_reading_is_counted_on_by_the_slower_clock_less_a_thousandth(steady_s, date_s, counted_s):
+    dates = KnownDates(clock := Clock(NOON + 86_400))
+    dates.hear_store(NOON)
+    clock.count(steady_s, date_s)
+    assert dates.earliest() - NOON == pytest.approx(counted_s, abs=1e-4)
+
+
+def test_that_thousandth_is_not_lost_while_another_server_gives_the_date():
+    dates = KnownDates(clock := Clock())
+    dates.hear_store(NOON)
+    clock.count(86_400, 86_400)
+    dates.hear_peer(clock.date())
+    assert dates.earliest() == clock.date()
+
+
+def test_a_late_answer_does_not_put_births_back_and_a_date_that_was_ahead_is_forgotten():
+    dates = KnownDates(clock := Clock(NOON + 86_400))
+    dates.hear_store(NOON + 3600)
+    for second in range(1, READINGS_KEPT + 1):
+        clock.count(1, 1)
+        dates.hear_store(NOON + second)
+    dates.hear_store(NOON - 60)
+    assert dates.earliest() == NOON + READINGS_KEPT
+
+
+@pytest.mark.parametrize(
+    ("parts", "keys", "then"), [(8, 0, 125), (8, 25, 125), (8, 299, 80), (8, 3125, 8), (80, 99_999, 8)]
+)
+def test_a_read_of_erasures_asks_for_as_many_parts_as_hold_a_few_thousand(parts, keys, then):
+    assert parts_to_read(parts, keys) == then

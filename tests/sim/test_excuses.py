@@ -8,7 +8,7 @@ import pytest
 from msgspec import json
 from msgspec.structs import replace
 from sim.test_erasures_spread import put
-from sim.test_later_replies import ERASURE
+from sim.test_later_replies import stamped
 from sim.test_lone_standby import without_s1
 from sim.test_verdicts import RETENTION_S, backup, found, in_custody, restore, servers_keep_text_for
 from simulated import LONG, Probe, flowing, running, scenario, stored
@@ -31,7 +31,6 @@ from draftcell.protocol.phone import Admit, Ask, Request, Status
 from draftcell.replication.cover import Cover
 from draftcell.replication.doubt import Doubt
 from draftcell.replication.stand_in import StandIn
-from draftcell.sessions.births import KnownBirths
 from draftcell.settings import ControlSettings
 
 SHORT = Request("Where is the exit?", 2, 5)
@@ -263,11 +262,10 @@ def test_an_erasure_may_not_take_a_reply_that_its_primary_could_show_to_be_later
     Custody(sim, sound=True)
     sim.run_for(3)
     if not sparing:
-        monkeypatch.setattr(KnownBirths, "spare", lambda *_: False)
+        monkeypatch.setattr("draftcell.sessions.erasures.outlives", lambda *_: False)
     heal = sim.store.cut_off(None)
-    sim.erasures.begin("probe", ERASURE)
-    put(sim.store, ERASURE)
-    sim.store.leases[ERASURE] = sim.world.now
+    sim.erasures.begin("probe", erasure := stamped(sim))
+    put(sim.store, erasure)
     sim.run_for(asked_after_s)
     (probe := Probe(sim)).ask(SHORT)
     probe.finish()
@@ -283,9 +281,8 @@ def after_an_unheard_erasure(before_s):
     Custody(sim, sound=True)
     sim.run_for(3)
     heal = sim.faults.inject("etcd_down")
-    sim.erasures.begin("probe", ERASURE)
-    put(sim.store, ERASURE)
-    sim.store.leases[ERASURE] = sim.world.now
+    sim.erasures.begin("probe", erasure := stamped(sim))
+    put(sim.store, erasure)
     sim.run_for(before_s)
     return sim, heal
 
@@ -326,7 +323,7 @@ def finished_before_its_primary_died(sim):
 def test_nor_one_whose_age_that_primary_was_sure_to_have_been_told(script, sparing, monkeypatch):
     sim, heal = after_an_unheard_erasure(before_s=5 if script is close_behind_it else 100)
     if not sparing:
-        monkeypatch.setattr(KnownBirths, "spare", lambda *_: False)
+        monkeypatch.setattr("draftcell.sessions.erasures.outlives", lambda *_: False)
     script(sim)
     heal()
     with nullcontext() if sparing else found(Harm.LOST):

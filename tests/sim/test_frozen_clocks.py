@@ -1,9 +1,9 @@
-"""A virtual machine can be frozen with both of its clocks, and then takes its sessions for younger than they are."""
+"""No single wrong date spares an earlier reply, even on a virtual machine that is frozen with both of its clocks."""
 
 import pytest
 from sim.test_erasures_spread import put
 from sim.test_expiry_by_line import QUIET, holders
-from sim.test_later_replies import EARLIER, ERASURE, LATER, reply, stamped
+from sim.test_later_replies import EARLIER, LATER, reply, stamped
 from simulated import Probe, running
 
 from draftcell.protocol import phone as wire
@@ -11,19 +11,18 @@ from draftcell.protocol import phone as wire
 PAUSED_S = 60
 
 
-def erased_in_a_pause(sim, machines, stopped="both", erasure=ERASURE, paused_s=PAUSED_S):
-    """Returns what wakes those machines, and when the erasure was made."""
+def erased_in_a_pause(sim, machines, stopped="both", erasure=None, paused_s=PAUSED_S):
+    """Returns what wakes those machines, and the erasure."""
     wake = sim.faults.inject_into("pause", machines)
     sim.run_for(1)
-    put(sim.store, erasure)
-    sim.store.leases[erasure] = erased_at = sim.world.now
+    put(sim.store, erasure := erasure or stamped(sim))
     sim.run_for(paused_s - 1)
     for machine in machines:
         if stopped != "neither":
             machine.process.jump(-paused_s)
         if stopped == "both":
             put_date_on(machine, -paused_s)
-    return wake, erased_at
+    return wake, erasure
 
 
 def put_date_on(machine, seconds):
@@ -37,7 +36,7 @@ def with_an_earlier_reply(**keys):
     return sim
 
 
-def assert_erased(sim, erasure=ERASURE):
+def assert_erased(sim, erasure):
     sim.run_until(lambda: all(erasure in each.node.erasures for each in sim.machines.values()), 30, "the erasure")
     sim.run_for(15)
     assert holders(sim, EARLIER) == []
@@ -46,25 +45,25 @@ def assert_erased(sim, erasure=ERASURE):
 @pytest.mark.parametrize("stopped", ["neither", "steady", "both"])
 def test_an_erasure_takes_an_earlier_reply_whichever_clocks_stood_still_in_a_pause(stopped):
     sim = with_an_earlier_reply()
-    wake, _ = erased_in_a_pause(sim, list(sim.machines.values()), stopped)
+    wake, erasure = erased_in_a_pause(sim, list(sim.machines.values()), stopped)
     wake()
-    assert_erased(sim)
+    assert_erased(sim, erasure)
 
 
 @pytest.mark.parametrize("teller", ["a server that ran on", "the command"])
-def test_frozen_servers_that_cannot_read_the_store_do_not_go_by_anothers_age_either(teller):
+def test_frozen_servers_that_cannot_read_the_store_spare_no_earlier_reply_either(teller):
     sim = with_an_earlier_reply(servers=4)
     frozen = sim.members()
     (other,) = (each for each in sim.machines.values() if each not in frozen)
-    rejoin = sim.faults.inject("partition", other)  # or its news would lie in their sockets, with a small age
-    wake, erased_at = erased_in_a_pause(sim, frozen)
+    rejoin = sim.faults.inject("partition", other)
+    wake, erasure = erased_in_a_pause(sim, frozen)
     for machine in frozen:
         sim.faults.cut_from_records(machine)
     wake()
     if teller == "the command":
-        sim.call(frozen[0], lambda: frozen[0].node.records.take(ERASURE, {ERASURE: sim.world.now - erased_at}))
+        sim.call(frozen[0], lambda: frozen[0].node.erasures.add(erasure))
     rejoin()
-    assert_erased(sim)
+    assert_erased(sim, erasure)
 
 
 @pytest.mark.parametrize("paused_s", [12, PAUSED_S])
@@ -94,7 +93,6 @@ def test_a_date_that_was_ahead_spares_no_earlier_reply_for_being_put_right_at_th
 
 
 def late_in_an_outage(*riders, servers=3, ahead_s=0):
-    """No server has read the store for so long that an erasure's age cannot give a freeze away."""
     sim = running(*riders or [QUIET], servers=servers, for_s=4)
     for machine in sim.machines.values():
         put_date_on(machine, ahead_s)
@@ -104,10 +102,7 @@ def late_in_an_outage(*riders, servers=3, ahead_s=0):
     return sim, heal, stamped(sim, after_s=1)
 
 
-DATE_HIDES_IT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="frozen-machine-spares-erased-text.md")
-
-
-@pytest.mark.parametrize("ahead_s", [0, pytest.param(PAUSED_S, marks=DATE_HIDES_IT)])
+@pytest.mark.parametrize("ahead_s", [0, PAUSED_S])
 def test_an_erasure_takes_an_earlier_reply_although_the_freeze_came_late_in_an_outage_of_the_store(ahead_s):
     sim, heal, erasure = late_in_an_outage(ahead_s=ahead_s)
     wake, _ = erased_in_a_pause(sim, list(sim.machines.values()), erasure=erasure)
@@ -157,3 +152,60 @@ def test_a_reply_that_moves_out_of_a_cell_which_was_frozen_is_no_younger_for_it(
     assert_erased(sim, erasure)
     name = wire.session_id("probe", EARLIER)
     assert not any(each.node.copies[1].table.get(name) for each in sim.machines.values())
+
+
+SITE = ["s0", "s0-disk"]
+BOTH_WRONG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-wrong-dates-spare-erased-text.md")
+
+
+def earlier_goes_at_a_cut_off_site(before_the_cut=lambda sim: None, in_the_cut=lambda sim: None):
+    """Returns whether a later reply stays."""
+    sim = running(QUIET, servers=4, for_s=4, stations=[{"server": 0, "site_disk": True}])
+    before_the_cut(sim)
+    sim.run_for(60)
+    heal = sim.faults.inject_into("backhaul_cut", [sim.machines["s0"]])
+    sim.run_for(5)
+    in_the_cut(sim)
+    sim.run_for(10)
+    sim.watch.erased.add(reply(sim, wire.Ask(1, EARLIER)).all(wire.Admit)[0].session)
+    put(sim.store, erasure := stamped(sim))
+    sim.run_for(20)
+    sim.watch.erased.add(reply(sim, wire.Ask(1, LATER)).all(wire.Admit)[0].session)
+    heal()
+    assert_erased(sim, erasure)
+    return len(holders(sim, LATER)) >= 3
+
+
+def wrong(names, error_s):
+    def put_wrong(sim):
+        sim.store.date_error_s = error_s if "etcd" in names else 0
+        for machine in (sim.machines[name] for name in names if name != "etcd"):
+            put_date_on(machine, error_s)
+
+    return put_wrong
+
+
+@pytest.mark.parametrize("names", [["s0"], ["s0-disk"], SITE, ["etcd"], ["s0", "etcd"]], ids=" ".join)
+@pytest.mark.parametrize("moment", ["before_the_cut", "in_the_cut"])
+def test_a_date_that_is_ahead_spares_no_earlier_reply_and_takes_no_later_one(names, moment):
+    assert earlier_goes_at_a_cut_off_site(**{moment: wrong(names, 3600)})
+
+
+BEHIND = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="erasure-takes-later-replies.md")
+
+
+@pytest.mark.parametrize("name", [*SITE, "etcd"])
+@pytest.mark.parametrize("behind_s", [15, pytest.param(3600, marks=BEHIND)])
+def test_nor_does_one_that_is_behind(name, behind_s):
+    if not earlier_goes_at_a_cut_off_site(before_the_cut=wrong([name], -behind_s)):
+        pytest.fail("the later reply was taken")
+
+
+@pytest.mark.parametrize("names", [["s0"], ["s0-disk"], pytest.param(SITE, marks=BOTH_WRONG)], ids=" ".join)
+def test_nor_one_with_which_a_machine_starts_after_the_cut_off_site_has_lost_power(names):
+    def restart(sim):
+        for name in names:
+            sim.machines[name].date_error_s = 3600
+        sim.faults.inject_into("power_loss", [sim.machines[name] for name in SITE])()
+
+    assert earlier_goes_at_a_cut_off_site(in_the_cut=restart)

@@ -173,7 +173,7 @@ def test_an_erasure_that_leaves_text_in_a_file_is_caught(monkeypatch):
     EraseCommand(sim, custody, 0, said.append)
     sim.run_for(3)
     assert said == ["* phone 0 is erased"]
-    monkeypatch.setattr(SessionLog, "erase", lambda copy, erasures, later: copy.table.erase(erasures))
+    monkeypatch.setattr(SessionLog, "erase", lambda copy, erasures: copy.table.erase(erasures))
     EraseCommand(sim, custody, 1, said.append)
     with pytest.raises(ViolationError, match="phone 1 was said to be erased"):
         sim.run_for(3)

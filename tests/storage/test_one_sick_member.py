@@ -30,16 +30,16 @@ class Etcd:
         self.calls[name := path.rpartition("/")[2]] += 1
         await asyncio.sleep(0.002)
         if body is None or name == "status":
-            return 200, b"{}"
+            return 200, b"{}", ""
         if name == "txn" and headers.get("Authorization") != self.token:
-            return 401, b"invalid auth token"
+            return 401, b"invalid auth token", ""
         await asyncio.sleep(min(self.disks_s[url], 7) + self.hash_s * (name == "authenticate"))
         if self.disks_s[url] > 7:
-            return 503, b"request timed out"
+            return 503, b"request timed out", ""
         if name == "range":
-            return 400, b"user name is empty"
+            return 400, b"user name is empty", ""
         steps = [{}] * len(json.loads(body).get("success", ()))
-        return 200, json.dumps(EMPTY | {"succeeded": True, "responses": steps, "token": self.token}).encode()
+        return 200, json.dumps(EMPTY | {"succeeded": True, "responses": steps, "token": self.token}).encode(), ""
 
 
 @pytest.fixture

@@ -322,7 +322,7 @@ def test_a_probe_changes_nothing(kind, tmp_path):
                 assert value is None or await client.swap(LINEAGE, None, value)
                 before = await client.look(LINEAGE)
                 assert await client.probe() == ""
-                assert await client.look(LINEAGE) == before
+                assert (await client.look(LINEAGE))._replace(date=before.date) == before
 
     uvloop.run(run())
 

@@ -37,13 +37,13 @@ class Etcd:
         sending()
         await asyncio.sleep(1000 * (url == self.silent))
         if body is None or self.refusing:
-            return 503 if body else 200, b""
+            return 503 if body else 200, b"", ""
         now = asyncio.get_running_loop().time()
         self.calls, self.free_at = self.calls + 1, max(self.free_at, now) + self.turn_s
         await asyncio.sleep(self.free_at - now)
         self.latest = url
         reply = EMPTY | {"succeeded": True, "responses": [{}] * len(json.loads(body)["success"])}
-        return 200, json.dumps(reply).encode()
+        return 200, json.dumps(reply).encode(), ""
 
 
 @pytest.fixture

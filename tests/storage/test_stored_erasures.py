@@ -5,7 +5,6 @@ import random
 import shutil
 import time
 from contextlib import asynccontextmanager
-from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -14,9 +13,7 @@ from storage.test_records import store
 from draftcell.disk import erasure_file
 from draftcell.disk.erasure_file import ErasureLog
 from draftcell.protocol.erasures import ERASURE_BYTES
-from draftcell.records import client as record_client
-from draftcell.records.client import AGES_AT_ONCE, CellRecords, opened_for_command
-from draftcell.records.etcd_member import EtcdMember
+from draftcell.records import sqlite_worker
 from draftcell.sessions.erasures import Erasures, unpack, writes
 
 
@@ -47,87 +44,25 @@ def test_a_store_lists_each_part_and_takes_erasures_only_on_the_sums_that_were_r
     uvloop.run(run())
 
 
-def test_etcd_tells_an_erasures_age_and_never_overstates_it(tmp_path):
+@pytest.mark.parametrize("kind", ["sqlite", "etcd"])
+def test_a_reading_has_the_stores_date_and_never_a_later_one(kind, tmp_path):
     async def run():
-        async with store("etcd", tmp_path) as (_, etcd), opened_for_command(etcd.settings) as records:
-            (dated, other), began = unpack(in_part(7, 2)), time.monotonic()
-            await records.start_age(dated)
-            await asyncio.sleep(2.1)
-            await records.start_age(dated)  # as when the command is run again
-            assert 1 <= await records.age_s(dated) <= time.monotonic() - began
-            assert await records.age_s(other) == 0
+        async with store(kind, tmp_path) as (connect, _):
+            client = connect()
+            for _ in range(50):
+                asked_on = time.time()
+                assert int(asked_on) <= (await client.look(0)).date <= time.time()
 
     uvloop.run(run())
 
 
-def ages_from(records, erasures):
-    records.read_ages(erasures, (answer := asyncio.get_running_loop().create_future()).set_result)
-    return answer
+def test_a_sqlite_stores_date_stays_ahead_of_any_that_its_machine_has_had(tmp_path, monkeypatch):
+    def date_given_on(date):
+        monkeypatch.setattr(time, "time", lambda: date)
+        return sqlite_worker.answer(str(tmp_path / "records.sqlite"), time.monotonic() + 30, [], 0)["date"]
 
-
-def test_etcd_counts_on_from_the_age_that_a_server_gives_with_an_erasure(tmp_path):
-    async def run():
-        async with store("etcd", tmp_path) as (connect, etcd), opened_for_command(etcd.settings) as records:
-            recent, ancient, ageless = unpack(packed := in_part(7, 3))
-            (write,), began = writes([7], await records.read_erasures([7]), packed), time.monotonic()
-            client, landed = connect().records, asyncio.get_running_loop().create_future()
-            client.read_erasures([7], landed.set_result, landed.set_result)  # as a server does before it writes
-            await landed
-            landed = asyncio.get_running_loop().create_future()
-            write = write._replace(ages_s=((recent, 500.9), (ancient, 1e9)))
-            client.write_erasures(write, landed.set_result, landed.set_result)
-            assert await landed is True
-            assert 499 <= await records.age_s(recent) <= 500.9 + time.monotonic() - began
-            assert 86_400 <= await records.age_s(ancient) <= 1e9
-            assert await records.age_s(ageless) == 0
-
-    uvloop.run(run())
-
-
-def test_etcd_tells_the_ages_of_several_batches_of_erasures(tmp_path, monkeypatch):
-    async def run():
-        async with store("etcd", tmp_path) as (connect, etcd), opened_for_command(etcd.settings) as records:
-            for erasure in (erasures := unpack(in_part(7, 2 * AGES_AT_ONCE + 1))):
-                await records.start_age(erasure)
-            await asyncio.sleep(2.1)
-            ages_s = await ages_from(connect().records, erasures)
-            assert set(ages_s) == set(erasures) and min(ages_s.values()) >= 1
-
-    monkeypatch.setattr(record_client, "AGES_READ_FOR_S", 60.0)
-    uvloop.run(run())
-
-
-def test_a_failed_call_for_an_age_is_told_from_an_erasure_that_has_none(tmp_path, monkeypatch):
-    post, failures = EtcdMember._post, [ConnectionResetError()]
-
-    async def failing_once(member, path, *arguments):
-        if path == "lease/timetolive" and failures:
-            raise failures.pop()
-        return await post(member, path, *arguments)
-
-    async def run():
-        async with store("etcd", tmp_path) as (connect, etcd), opened_for_command(etcd.settings) as records:
-            await records.start_age(erasure := in_part(7, 1))
-            await asyncio.sleep(2.1)
-            monkeypatch.setattr(EtcdMember, "_post", failing_once)
-            client, ageless = connect().records, in_part(8, 1)
-            assert await ages_from(client, [erasure]) == {}
-            ages_s = await ages_from(client, [erasure, ageless])
-            assert ages_s[erasure] >= 1 and ages_s[ageless] == 0
-
-    uvloop.run(run())
-
-
-def test_a_slow_store_is_asked_for_one_batch_of_ages_and_holds_the_erasures_up_no_longer(monkeypatch):
-    async def slow_age_s(erasure):
-        return await asyncio.sleep(0.1, 7.0)
-
-    async def run():
-        return await ages_from(CellRecords(SimpleNamespace(age_s=slow_age_s)), erasures)
-
-    erasures = unpack(in_part(7, 3 * AGES_AT_ONCE))
-    monkeypatch.setattr(record_client, "AGES_READ_FOR_S", 0.05)
-    assert asyncio.run(run()) == dict.fromkeys(erasures[:AGES_AT_ONCE], 7.0)
+    assert [date_given_on(each) for each in (1000.5, 9000.5)] == [1000.5, 9000.5]
+    assert date_given_on(1010.0) > 9060 and date_given_on(9001.0) == 9001.0
 
 
 @asynccontextmanager
