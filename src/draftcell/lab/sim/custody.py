@@ -4,7 +4,7 @@
 - Whoever serves a cell holds every one of those tokens, until the cell has been served for `retention_s` more.
 - No primary acknowledges less of a reply than an earlier one did, for it would then commit those positions again.
 - No primary holds an erased session if it can know of the erasure, or an expired one (`expiry`).
-- No erasure takes a reply that its primary could show to be later (`later_replies`).
+- No erasure takes a reply that began after it (`later_replies`).
 - A cell in doubt owes what `doubts` says.
 - In the end every session leaves every disk.
 
@@ -242,7 +242,7 @@ class Custody:
         what = f"{machine} serves cell {cell} in epoch {epoch}"
         tokens = f"of the {debt.length} acknowledged tokens of {session.hex()}"
         if session in trial.erased and not (epoch == debt.epoch and trial.erasures.unheard(machine, cell, session)):
-            if self._later.wrongly_taken(machine, cell, epoch, session):
+            if self._later.must_be_spared(session):
                 trial.fail(Harm.LOST, f"{what} without {session.hex()}, which plainly began after its rider's erasure")
             if not any(session in erasure.earlier for erasure in trial.erasures):
                 trial.excused[Excuse.ERASURE_WON].add(session)

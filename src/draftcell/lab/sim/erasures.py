@@ -19,7 +19,6 @@ class EraseRun:
         self.phone = phone
         self.sessions = {bytes.fromhex(row["session"]) for row in admitted}  # which it must take
         self.earlier = earlier  # all that any server had been asked for
-        self.began_at = cluster.world.now
         self.done = False
         self._store = cluster.store
         self.packed = packed

@@ -20,7 +20,7 @@ class Excuse(StrEnum):
     TIME_FORGOTTEN = "text outlasted its retention, but no disk that its primary has met saw that time pass"
     REMOVAL_FORGOTTEN = "text went with its removed cell, and every note of that was spoiled"
     ERASURE_FORGOTTEN = "erased text came back, but neither the store nor a disk that its primary has met remembers"
-    ERASURE_WON = "an erasure took a session whose primary may not have heard of it, and might not show to be later"
+    ERASURE_WON = "an erasure took a later session that was too close to it for the clocks, or held earlier text"
     WRONG_DATES = "a stale copy with other tokens won, after a restored store and under dates that disagree"
     UNREAD = "tokens that never reached their phone gave way to the text that it brought from another cell"
 

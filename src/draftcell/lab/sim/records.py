@@ -32,6 +32,7 @@ class RecordStore:
         self.restored_in = 0  # the era that the last restore began
         self.forgotten: set[bytes] = set()  # the erasures that a restore has ever taken from it
         self.date_error_s = 0.0
+        self.answered_at: dict[str, float] = {}  # by server: when it was last given the date
         self.puts: Counter[int] = Counter()
         self.reads = 0
         self.swaps = 0
@@ -116,7 +117,7 @@ class RecordClient:
         store.reads += 1
 
         def serve() -> Callable[[], object]:
-            sums = store.values.get(ERASURE_SUMS, b"")
+            sums, store.answered_at[self._name] = store.values.get(ERASURE_SUMS, b""), store.world.now
             return partial(done, store.reading(cell, self._name)._replace(erasure_sums=sums, date=store.date()))
 
         self._call(serve, failed)
