@@ -7,6 +7,7 @@ synced a write of it. Only such slots are numbered, so a set of them is an integ
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import permutations
 
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.erasures import share_erasures
@@ -106,7 +107,8 @@ class ServedTime:
         """A primary and the standbys that are in step with it each know all that any of them does."""
         if primary not in (machines := in_step(self._cluster, cell))[:1]:
             return
-        share_erasures(machines)
+        cuts = self._cluster.backhaul.cuts  # a primary that cannot write at all calls nobody late
+        share_erasures([each for each in machines if cuts.keys().isdisjoint(permutations([primary.name, each.name]))])
         copies = [each.folder.archive(cell) for each in machines]
         memory = DiskKnowledge.of_all(copy.memory for copy in copies).after(slot)
         for copy in copies:
