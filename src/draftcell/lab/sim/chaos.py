@@ -30,7 +30,7 @@ from draftcell.lab.check.checker import BASELINES, Checker
 from draftcell.lab.phones.greedy import GreedyPhone
 from draftcell.lab.scenario.overrides import overridden
 from draftcell.lab.scenario.spec import LONGEST_S, Group, Scenario, StationSpec, UplinkSpec, VerifierSpec, draw_phones
-from draftcell.lab.sim import switching
+from draftcell.lab.sim import late_erasures, switching
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.pressures import PRESSURES, Pressure
@@ -140,7 +140,7 @@ LATER_RUNS = {"second": SECOND_RUNS, "third": THIRD_RUNS, "wavering": WAVERING_R
 LATER_RUNS |= {"models": SWITCHING_RUNS, "notices": NOTICED_RUNS, "sited": SITED_RUNS, "busy": BUSY_RUNS}
 LATER_RUNS |= {"zones": ZONED_RUNS}
 
-FLEETS = ("first", *LATER_RUNS, "restores", *(draw.__name__ for draw in PRESSURES))
+FLEETS = ("first", *LATER_RUNS, "restores", "erasures", *(draw.__name__ for draw in PRESSURES))
 
 
 class ChaosFailure(Struct):
@@ -198,6 +198,8 @@ class Storm:
                 self._try(name, partial(self._run, run))
         if only in (None, "restores"):
             self._try("restores", self._restore)
+        if only in (None, "erasures"):
+            self._try("erasures", self._erase_late)
         weights = [*PRESSURES.values(), 1 - sum(PRESSURES.values())]
         (drawn,) = random.Random(f"pressure/{self.outcome.seed}").choices([*PRESSURES, None], weights)
         for draw in PRESSURES:
@@ -294,6 +296,13 @@ class Storm:
         trial = self.trial = draw_fleet(rng, outcome.seed)
         with _small_limits() if rng.random() < 0.5 else ExitStack():
             Restores(trial, rng, outcome.faults, self.say).run()
+        outcome.checks += trial.watch.checks
+        outcome.simulated_s += trial.now_s
+
+    def _erase_late(self) -> None:
+        rng, outcome = random.Random(f"erasures/{self.outcome.seed}"), self.outcome
+        trial = self.trial = late_erasures.draw_fleet(rng, outcome.seed)
+        late_erasures.LateErasures(trial, rng, outcome.faults, self.say).run()
         outcome.checks += trial.watch.checks
         outcome.simulated_s += trial.now_s
 

@@ -7,6 +7,7 @@ from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import ERASURES, Contents, Texts
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.memory import DiskKnowledge
+from draftcell.sessions.erasures import owner, owners_of
 
 Quirk = tuple[int, int]  # a token that an engine drew at random, and the next. A text that is made again lacks it.
 
@@ -15,9 +16,10 @@ class EraseRun:
     """One run of the command."""
 
     def __init__(self, cluster: Cluster, phone: str, packed: bytes, earlier: set[bytes]) -> None:
-        admitted = (row for row in cluster.rows if row["event"] == "admit" and str(row["phone"]) == phone)
-        self.phone = phone
-        self.sessions = {bytes.fromhex(row["session"]) for row in admitted}  # which it must take
+        admitted = {bytes.fromhex(row["session"]): row for row in cluster.rows if row["event"] == "admit"}
+        self.phone = phone  # or a gateway's user
+        # It must take these.
+        self.sessions = {each for each, row in admitted.items() if str(row["phone"]) == phone or each in earlier}
         self.earlier = earlier  # all that any server had been asked for
         self.done = False
         self._store = cluster.store
@@ -74,19 +76,19 @@ class EraseRuns(list[EraseRun]):
         self.exposed: set[bytes] = set()  # the sessions that one of them may take
         self._cluster = cluster
         self._quirks = quirks
-        self._owners: dict[bytes, str] = {}
+        self._owners: dict[bytes, list[bytes]] = {}  # by session: its phone's hash, and any user's
 
     def begin(self, phone: str, packed: bytes = b"") -> EraseRun:
-        earlier = {session for session, owner in self._owners.items() if owner == phone}
+        earlier = {session for session, owners in self._owners.items() if owner(phone) in owners}
         self.exposed.update(earlier)
         self.append(erasure := EraseRun(self._cluster, phone, packed, earlier))
         texts = (self._cluster.taken(session) for session in erasure.sessions if self._quirks)
         erasure.quirks = {pair for text in texts for pair in pairwise(text) if pair in self._quirks}
         return erasure
 
-    def asked(self, machine: Machine, phone: str, session: bytes) -> None:
+    def asked(self, machine: Machine, phone: str, session: bytes, user: bytes | None = None) -> None:
         """That server may now make the session afresh."""
-        self._owners[session] = phone
+        self._owners[session] = owners_of(phone, user)
         for erasure in self.of(session):
             erasure.asked_again.add(session)
             if not erasure.known_to(machine):
@@ -118,4 +120,4 @@ class EraseRuns(list[EraseRun]):
         return [bool(each.packed) and each.packed in machine.node_for(cell).erasures for each in self.of(session)]
 
     def of(self, session: bytes) -> Iterable[EraseRun]:
-        return (erasure for erasure in self if erasure.phone == self._owners.get(session))
+        return (erasure for erasure in self if owner(erasure.phone) in self._owners.get(session, ()))

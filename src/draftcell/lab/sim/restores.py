@@ -37,8 +37,8 @@ class Backup(NamedTuple):
     records: dict[int, bytes]
 
 
-def draw_fleet(rng: random.Random, seed: int) -> WaveringTrial:
-    """Its scenario's own riders never come."""
+def quiet_scenario(rng: random.Random, seed: int) -> Scenario:
+    """Its own riders never come."""
     absent = Group(
         cells=rng.choice((1, 1, 2)),
         count=1,
@@ -50,7 +50,7 @@ def draw_fleet(rng: random.Random, seed: int) -> WaveringTrial:
         prompt_bytes=10,
         reply_tokens=10,
     )
-    scenario = Scenario(
+    return Scenario(
         seed=seed,
         duration_s=LONGEST_S,
         servers=rng.choice((3, 3, 3, 4)),
@@ -61,6 +61,10 @@ def draw_fleet(rng: random.Random, seed: int) -> WaveringTrial:
         phones=(absent,),
         stations=(StationSpec(server=0, site_disk=True),) * (random.Random(f"site/{seed}").random() < 0.2),
     )
+
+
+def draw_fleet(rng: random.Random, seed: int) -> WaveringTrial:
+    scenario = quiet_scenario(rng, seed)
     hardware = Hardware(launch_s=0.1, clock_error=rng.choice((0, 0.05)), clock_offset_s=rng.choice((0, 100_000)))
     return WaveringTrial(scenario, ControlSettings(), hardware, seed)
 

@@ -1,16 +1,19 @@
 """Riders who ask one question, leave, and may come back much later with the same one."""
 
 import random
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
 from draftcell.client.errors import ClientError, ContradictionError
 from draftcell.client.phone import NoDrafter, Phone
+from draftcell.client.quoting import Earlier
 from draftcell.client.session import Listener
 from draftcell.lab.scenario.spec import draw_phones
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.findings import Harm
 from draftcell.lab.sim.radio import Handset
+from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.wavering import WaveringTrial
 from draftcell.protocol.phone import Request, session_id
 from draftcell.settings import cell_urls
@@ -29,9 +32,19 @@ class App(Phone):
 class Visit(Listener):
     """Owns one start of the app."""
 
-    def __init__(self, trial: WaveringTrial, custody: Custody, rng: random.Random, phone: int, cell: int) -> None:
-        seed = rng.randrange(QUESTIONS)
-        request = Request(f"Which platform at station {cell}?", seed, max_tokens=4 + 4 * seed)
+    def __init__(
+        self,
+        trial: Trial,
+        custody: Custody,
+        rng: random.Random,
+        phone: int,
+        cell: int,
+        request: Request | None = None,
+        quotable: Iterable[Earlier] = (),
+    ) -> None:
+        if request is None:
+            seed = rng.randrange(QUESTIONS)
+            request = Request(f"Which platform at station {cell}?", seed, max_tokens=4 + 4 * seed)
         self.session = session_id(str(phone), request)
         self.over = False
         self._trial = trial
@@ -40,8 +53,9 @@ class Visit(Listener):
         handset = Handset(replace(draw_phones(trial.scenario)[0], phone=phone), trial.stations[cell])
         self._phone = App(trial.world, handset, NoDrafter(), cell_urls(trial.fleet, cell), cell, str(phone))
         self._phone.take_tickets_from(rng.randrange(2**30))
+        self._phone.quoter.earlier = list(quotable)
         new = not any(row["event"] == "visit" and row["session"] == self.session.hex() for row in trial.rows)
-        trial.note(trial.world.now, "visit", phone=phone, session=self.session.hex())
+        trial.note(trial.world.now, "visit", phone=phone, session=self.session.hex(), seed=request.seed)
         self._reply = self._phone.ask(request, self, new)
         trial.world.after(rng.choice(PATIENCE_S), self.leave)
 
@@ -61,6 +75,7 @@ class Visit(Listener):
     def leave(self) -> None:
         if not self.over:
             self.over = True
-            self._trial.completed(self.session.hex(), self._reply.request, self._reply.tokens)
+            if isinstance(self._trial, WaveringTrial):
+                self._trial.completed(self.session.hex(), self._reply.request, self._reply.tokens)
             self._phone.cancel()
             self._trial.world.after(GOODBYE_S, self._phone.close)

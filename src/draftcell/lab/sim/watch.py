@@ -187,7 +187,7 @@ class Watch:
         if isinstance(request, Resume):
             wanted = [(cell, request.session) for cell in (hello.cell, request.from_cell) if cell is not None]
         elif isinstance(request, Ask) and (session := self._asked_for(hello.credential, request)):
-            self._erasures.asked(machine, hello.credential, session)
+            self._erasures.asked(machine, hello.credential, session, request.request.user)
             wanted = [(hello.cell, session)]
         elif isinstance(request, Leave):
             for told in self.on_left:
