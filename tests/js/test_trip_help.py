@@ -232,3 +232,46 @@ def test_a_refused_question_is_given_back_and_spoils_no_later_one(connected, pag
     assert page.get_by_label("Question").input_value() == question
     ask(page, "Next train?")
     answered(page)
+
+
+def test_it_takes_a_pasted_token_writes_either_way_and_lets_a_reader_scroll_up(tmp_path, page):
+    with real_fleet(tmp_path, model=ModelSettings(fixed_ms=100)) as fleet:
+        connect(page, url=f"http://127.0.0.1:{fleet.settings.servers[0].port}", token="  browser ")
+        ask(page, "מתי הרכבת הבאה? " * 200)
+        assert kept(page)["setup"]["token"] == "browser"
+        assert page.evaluate("getComputedStyle(document.querySelector('.user')).direction") == "rtl"
+        expect(page.locator(".user + .assistant")).to_be_in_viewport()
+        page.evaluate("document.querySelector('main').scrollTop = 0")
+        answered(page)
+        assert page.evaluate("document.querySelector('main').scrollTop") == 0
+
+
+def test_a_double_tap_on_stop_does_not_leave_the_chat(tmp_path, page):
+    with real_fleet(tmp_path, model=ModelSettings(fixed_ms=300)) as fleet:
+        connect(page, url=f"http://127.0.0.1:{fleet.settings.servers[0].port}")
+        ask(page, "Next train?")
+        expect(page.locator(".user + .assistant")).not_to_be_empty()
+        for name in "abc":
+            fleet.kill(name)
+        page.reload()
+        expect(page.locator("#status")).to_contain_text("Reconnecting")
+        page.evaluate("for (const tap of [1, 2]) document.getElementById('stop').click()")
+        assert kept(page)["running"] is None and kept(page)["setup"]
+
+
+def test_a_later_page_remembers_a_reply_and_a_closed_client_fails_its_reader(connected, page):
+    page.evaluate(
+        """async (url) => {
+        const { connect } = await import("draftcell/chat");
+        const client = await connect({ url, token: "ada", drafter: null });
+        const chat = (seed) => client.chat({ messages: [{ role: "user", content: "Hi" }], seed, maxTokens: 5 });
+        await chat(1).whole();
+        const cut = chat(2);
+        client.close();
+        sessionStorage.code = await cut.whole().catch((error) => error.code);
+    }""",
+        f"http://127.0.0.1:{connected.settings.servers[0].port}",
+    )
+    page.reload()
+    [place] = json.loads(page.evaluate("Object.values(localStorage)[0]"))
+    assert (place["length"], place["closed"], page.evaluate("sessionStorage.code")) == (5, True, "closed")

@@ -10,6 +10,7 @@ const LOOK_UP = { tools: [DEPARTURES], toolChoice: { name: DEPARTURES.name } };
 const ONE_SENTENCE = { decoding: { grammar: 'start: "The next train" /[^<.\\n]+/ "."' } };
 const TURNS_KEPT = 4;
 const DOUBLE_TAP_MS = 500;
+const NEAR_END_PX = 24;
 
 const $ = (id) => document.getElementById(id);
 
@@ -23,9 +24,25 @@ function say(status) {
   if ($("status").textContent !== status) $("status").textContent = status;
 }
 
-function show({ role, content }, bubble = $("chat").appendChild(document.createElement("p"))) {
-  Object.assign(bubble, { className: role, textContent: content }).scrollIntoView({ block: "nearest" });
+/** The chat follows its end, unless the reader has scrolled up. */
+function keepingPlace(change) {
+  const main = document.querySelector("main");
+  const { scrollTop } = main;
+  const atEnd = main.scrollHeight - scrollTop - main.clientHeight < NEAR_END_PX;
+  change();
+  main.scrollTop = atEnd ? main.scrollHeight : scrollTop;
+}
+
+function show({ role, content }, draft = "", bubble = document.createElement("p")) {
+  Object.assign(bubble, { className: role, textContent: content, dir: "auto" }).dataset.draft = draft;
+  if (!bubble.isConnected) $("chat").append(bubble);
   return bubble;
+}
+
+/** For the button that a tap has just put under the finger, so that a double tap does no more than one. */
+function rest(button) {
+  button.disabled = true;
+  setTimeout(() => (button.disabled = false), DOUBLE_TAP_MS);
 }
 
 function showAll() {
@@ -33,9 +50,11 @@ function showAll() {
   $("chat").hidden = $("ask").hidden = !tab.setup;
   $("send").hidden = $("restart").hidden = !client || Boolean(tab.running);
   $("stop").hidden = Boolean(client) && !tab.running;
-  $("chat").replaceChildren();
   const shown = [{ role: "assistant", content: WELCOME }, ...tab.messages, tab.running?.message];
-  for (const message of shown) if (message?.content) show(message);
+  keepingPlace(() => {
+    $("chat").replaceChildren();
+    for (const message of shown) if (message?.content) show(message);
+  });
 }
 
 function askModel() {
@@ -55,12 +74,16 @@ async function follow(reply) {
   const save = () => keep({ running: { saved: reply.saved, message: reply.message } });
   save();
   showAll();
-  const bubble = reply.text ? $("chat").lastChild : show(reply.message);
-  bubble.dataset.draft = "…";
-  $("stop").onclick = () => reply.cancel();
+  const bubble = reply.text ? $("chat").lastChild : document.createElement("p");
+  const showReply = () => keepingPlace(() => show(reply.message, reply.draft || "…", bubble));
+  showReply();
+  $("stop").onclick = () => {
+    rest($("send"));
+    reply.cancel();
+  };
   const changed = () => {
     save();
-    show(reply.message, bubble).dataset.draft = reply.draft || "…";
+    showReply();
   };
   const watch = setInterval(() => say(progress(reply)), 200);
   reply.addEventListener("change", changed);
@@ -104,6 +127,7 @@ async function answer(begin) {
 /** With no client, Stop ends the saved reply where it stands. With no reply either, it goes back to the form. */
 function stopConnecting() {
   if (tab.running) {
+    rest($("stop"));
     keep({ messages: [...tab.messages, tab.running.message], running: null });
     say("Stopped. Still connecting…");
   } else {
@@ -149,7 +173,7 @@ async function start(setup) {
 
 $("setup").onsubmit = (event) => {
   event.preventDefault();
-  start(Object.fromEntries(new FormData(event.target)));
+  start(Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim()])));
 };
 
 $("ask").onsubmit = (event) => {
@@ -159,10 +183,9 @@ $("ask").onsubmit = (event) => {
   event.target.reset();
   if (!content.trim()) return;
   tab.messages.push({ role: "user", content });
-  // Stop takes the place of Ask.
-  $("stop").disabled = true;
-  setTimeout(() => ($("stop").disabled = false), DOUBLE_TAP_MS);
+  rest($("stop"));
   answer(askModel);
+  $("chat").lastChild?.scrollIntoView({ block: "nearest" });
 };
 
 $("restart").onclick = () => {
