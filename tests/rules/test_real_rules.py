@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import threading
 import time
 from contextlib import contextmanager, suppress
@@ -161,6 +162,8 @@ def test_the_gateway_obeys_the_rules_as_they_change_and_gives_each_refusals_code
     assert refusal(ada, max_tokens=7) == (400, "reply_over_limit")
     assert refusal(ada, "A bomb?") == (400, "content_flagged")
     assert fleet.run("chat", "Lifts?", "--seed", 5, "--drafter", "none").stdout.strip() == true_text(HELP, 6).strip()
+    records = [json.loads(line) for name in fleet.servers for line in fleet.http(name, "/requests")[1].splitlines()]
+    assert [each["outcome"] for each in records if re.fullmatch("[0-9a-f]{8}", each["rider"])] == ["finished"]
 
     service.answer = 500, ""
     assert refusal(ada, "Trains?") == (503, "moderation_unavailable")

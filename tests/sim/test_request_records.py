@@ -4,6 +4,8 @@ import itertools
 
 import msgspec
 import pytest
+from sim.test_moves_between_cells import fleet as two_stations
+from sim.test_restarted_apps import App
 from simulated import LONG, Probe, events, read_and_leave, running
 
 from draftcell.engine.acks import GATHER_S
@@ -13,6 +15,7 @@ from draftcell.logbook.record import RecordQuery
 from draftcell.protocol import phone as wire
 from draftcell.server.purges import erasing
 from draftcell.sessions.erasures import owner
+from draftcell.settings import cell_urls
 
 APART_S = GATHER_S + 0.01  # the meter times each batch, whose ack may then be gathered
 SHORT = wire.Request("A private question", 1, 12)
@@ -206,3 +209,17 @@ def test_a_flood_of_refusals_or_denials_costs_no_reply_its_record(monkeypatch):
         answered(sim, wire.Request("?", seed, 1))
     assert len([each for each in everywhere(sim) if each.outcome == "finished"]) == 3
     assert logbook.covers_s() < 2
+
+
+@pytest.mark.parametrize(("goes_on", "outcome"), [(True, "moved"), (False, "left")])
+def test_a_rider_who_left_for_the_next_station_has_moved_and_not_given_up(goes_on, outcome):
+    sim = two_stations()
+    app = App(sim, 0, None)
+    session = app.phone.ask(LONG, app)
+    sim.run_for(1)
+    if goes_on:
+        app.phone.move(cell_urls(sim.fleet, 2), 2)
+    else:
+        app.phone.cancel()
+    sim.run_for(3)
+    assert session.tokens and [each.outcome for each in everywhere(sim, rider="probe") if each.cell == 0] == [outcome]

@@ -6,7 +6,7 @@ import secrets
 import sys
 import time
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from typing import Annotated, NamedTuple
 
 from rich.console import Console
@@ -67,6 +67,8 @@ def chat(
         return source.client(remember=seed is not None)
 
     async def take_turn(stations: Stations, line: str) -> None:
+        with _explaining_wait(client, notes):
+            conversation.obey(await client.rules())
         while True:
             client.use_text((model := stations.model).text)
             turn = Turn(client, model.text, notes, seed, temperature, model.wording)
@@ -169,6 +171,15 @@ def _questions(interactive: bool) -> Iterator[str]:
             yield line
 
 
+@contextmanager
+def _explaining_wait(client: Client, notes: Console) -> Iterator[None]:
+    hint = asyncio.get_running_loop().call_later(HINT_AFTER_S, _explain_wait, client, notes)
+    try:
+        yield
+    finally:
+        hint.cancel()
+
+
 def _explain_wait(client: Client, notes: Console) -> None:
     if notes.is_terminal:
         why = "a seat" if client.primary else "the cell to answer (`draftcell up` starts one on this machine)"
@@ -220,11 +231,8 @@ class Turn:
         seed = secrets.randbits(63) if self._seed is None else self._seed
         request = Request(prompt, seed, max_tokens, self._temperature, (), prefix)
         with client.ask(request, new=self._seed is None, wording=self._wording) as reply:
-            hint = asyncio.get_running_loop().call_later(HINT_AFTER_S, _explain_wait, client, self._notes)
-            try:
+            with _explaining_wait(client, self._notes):
                 await reply.admission()
-            finally:
-                hint.cancel()
             console = Console(force_terminal=sys.stdout.isatty())  # FORCE_COLOR would make rich take a pipe for one
             screen = self._screen = self._screen or self._stack.enter_context(ReplyScreen(console))
             try:

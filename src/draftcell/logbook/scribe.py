@@ -18,6 +18,7 @@ from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 
 GIVEN_UP_S = 30.0  # after which a phone with no seat, that has neither asked nor been answered, is taken to have gone
+JOURNEY_S = 300.0  # within which a reply that its phone has left may turn up at the next station
 JUST_AFTER_S = 1.0  # an ask that comes so soon after a takeover may have been waiting for it
 SENT_AGAIN = "the phone had to send text that it had left out"
 
@@ -70,6 +71,7 @@ class Scribe:
         self._verifier = verifier
         self._by_link: dict[object, Page] = {}
         self._by_seat: dict[int, Page] = {}
+        self._left: dict[bytes, tuple[Filed, int]] = {}  # by unfinished session: its last record, and its moves by then
         book.sources.append(self)
 
     # Before the seat.
@@ -160,6 +162,8 @@ class Scribe:
             page.seat, page.session, page.id, page.user = seat, session, session.id, session.head.request.user
             page.user_unknown = False
             self._by_seat[seat] = page
+            self._note_move(session.id)
+            self._left.pop(session.id, None)
             if page.record.seat_ms is None:
                 page.record.seat_ms = _ms(now - page.asked_at)
 
@@ -200,11 +204,13 @@ class Scribe:
 
     def close(self, now: float) -> None:
         """The epoch is over."""
+        self._note_moves(now)
         for page in self._pages():
             self._close(page, "deposed", now)
         self._book.sources.remove(self)
 
     def under_way(self, now: float) -> list[Filed]:
+        self._note_moves(now)
         found = []
         for page in self._pages():
             record = copy(page.record)
@@ -213,16 +219,34 @@ class Scribe:
         return found
 
     def sweep(self, now: float) -> None:
+        self._note_moves(now)
         for page in [page for page in self._by_link.values() if page.seat is None and now > page.heard_at + GIVEN_UP_S]:
             self._close(page, "left", now)
 
     def erase(self, owners: Collection[bytes]) -> None:
         """A resume that may be theirs loses its id, which is all that ties it to a user. A seat gives that back."""
+        self._left = {name: each for name, each in self._left.items() if not each[0].goes_with(owners)}
         for page in self._pages():
             if page.rider in owners or page.user in owners:
                 self._forget(page)
             elif page.user_unknown:
                 page.id = b""
+
+    def _note_moves(self, now: float) -> None:
+        """A phone that moves leaves this cell before the next one asks for its reply. So its record is put right."""
+        since = now - min(JOURNEY_S, self._book.retention_s)
+        for name, (filed, _) in list(self._left.items()):
+            if self._note_move(name) or filed.filed_at < since:
+                del self._left[name]
+
+    def _note_move(self, name: bytes) -> bool:
+        session = self._sessions.get(name)
+        if session is None or name not in self._left:
+            return False
+        filed, moves = self._left[name]
+        if moved := session.left is not None or session.moves > moves:
+            filed.record.outcome = "moved"
+        return moved
 
     def _pages(self) -> list[Page]:
         return list(dict.fromkeys([*self._by_seat.values(), *self._by_link.values()]))
@@ -239,7 +263,9 @@ class Scribe:
     def _close(self, page: Page, how: Outcome, now: float) -> None:
         self._forget(page)
         ended_at = self._fill(page.record, page, how, now)
-        self._book.file(Filed(page.record, page.rider, page.user, ended_at, now, page.user_unknown))
+        self._book.file(filed := Filed(page.record, page.rider, page.user, ended_at, now, page.user_unknown))
+        if page.session is not None and page.record.outcome in ("left", "disconnected"):
+            self._left[page.id] = filed, page.session.moves
 
     def _fill(self, record: RequestRecord, page: Page, how: Outcome, now: float) -> float:
         """Complete the record as if its request ended now, for that reason. Returns when it really did end."""
