@@ -102,3 +102,14 @@ def test_an_app_that_restarts_beside_two_paused_servers_goes_on_within_5_s():
         sim.faults.inject("pause", sim.machines[name])
     sim.run_for(0.5)
     assert App(sim, 0, storage).read(for_s=4.5)
+
+
+def test_a_question_that_one_fleet_has_answered_can_be_asked_of_another():
+    storage, trial, other = Storage(), fleet(), running({"count": 1, "join_s": 900}, for_s=3)
+    for name, sim in ("trial", trial), ("other", other):
+        for node in (node for machine in sim.machines.values() for node in machine.nodes):
+            node.resources.fleet_id = name
+            for cell in node.cells.values():
+                cell.announce()
+    App(trial, 2, storage).read_and_exit()
+    assert App(other, 0, storage).read_and_exit()

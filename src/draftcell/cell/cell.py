@@ -42,6 +42,7 @@ from draftcell.protocol.phone import (
     Status,
     encode,
     encode_status,
+    fleet_number,
     sealing_key,
 )
 from draftcell.replication.context import Context
@@ -527,6 +528,7 @@ class Cell:
         status = Status(epoch, self.serving, servers, padding, packed_ms=packed_ms, doubt=doubt, notice=self._notice)
         if self.serving:
             status.prefixes, status.spares_ms = self._resources.listener.named.version, self._spares.put_off_ms
+            status.fleet = fleet_number(self._resources.fleet_id)
         return status
 
     def _heartbeat(self, now: float) -> None:
