@@ -72,5 +72,5 @@ judge fails a scripted rejoin. Random storms seldom let a stale disk lead a reco
 ## What is left
 
 - After a record store is restored, two lines of primaries may both have shown tokens. With a faulty engine no text is then right for all. The serving primary's is kept, and other phones get `text_differs`.
-- A second power cut in the middle of a recovery can leave a stale tail on a copy whose epoch is recent. Two copies then tie, and the later to be merged wins.
+- A second power cut in the middle of a recovery could leave a stale tail on a copy whose epoch was recent, so that two copies tied. Ranks ended that, since a tail keeps the rank of its own request. `test_a_stale_tail_gains_nothing_from_a_recovery_that_a_second_power_cut_ends` cuts the power at six moments.
 - Folders from 7c6e92c record no epoch, so they tie too, until each has been in step once.

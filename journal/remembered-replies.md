@@ -42,4 +42,4 @@ A restarted app whose reply's cell is silent waits up to `retention_s`, as a run
 ## What is left
 
 A phone that remembers nothing, such as another device or a restarted app of 0.6.0, still meets all three cases.
-A cell in doubt that cannot be sure of the proof gets a plain ask, since only that keeps the reply from expiring. It is answered without the hash when the doubt ends.
+A cell in doubt that cannot be sure of the proof gets a plain ask, since only that keeps the reply from expiring. The phone [repeats the proof](bugs/ask-in-doubt-names-no-text.md) once that is admitted.

@@ -68,6 +68,8 @@ These known issues have no file here, and are recorded where they were found:
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
+| [An app that had waited out a doubt got another text](ask-in-doubt-names-no-text.md) | fixed | reading the clients |
+| [A hanging dial was not repeated when a restored cell's epoch was lower](hanging-dial-after-a-restore.md) | fixed | `chaos` |
 | [An idle link between servers stays clogged after a cut](idle-link-stays-clogged.md) | fixed | `chaos` |
 | [Tokens were lost with the primary's zone, just after both standbys](zone-lost-after-both-standbys.md) | fixed | a tester of saved state |
 | [A spare kept expired text while etcd was down](spare-keeps-expired-text.md) | fixed | a tester of disks |

@@ -62,6 +62,8 @@ export class Session extends EventTarget {
   #doubtThere = null;
   /** The cell could not match what an earlier ask showed. */
   #proofFailed = false;
+  /** It failed for a doubt, so it is to be tried again once that lets an ask in. */
+  #proofPutOff = false;
   #quotable = false;
   /** When to ask again. It is null once the primary has admitted the session. */
   #askAt = 0;
@@ -307,8 +309,16 @@ export class Session extends EventTarget {
   }
 
   /** The cell lacks that text. The reply may simply have expired, so the request goes on without it. */
-  #giveUpProof() {
+  #giveUpProof({ forNow = false } = {}) {
+    this.#proofPutOff = forNow;
     [this.#proofFailed, this.#place.sure, this.#ticket] = [true, false, this.#nextTicket()];
+    this.ask();
+  }
+
+  /** Only a plain ask keeps a reply through a doubt. But it names no text, and the cell may now have two. */
+  #proveAgain() {
+    [this.#proofFailed, this.#proofPutOff, this.#ticket] = [false, false, this.#nextTicket()];
+    [this.#place.cell, this.#doubtThere] = [this.#cell, null];
     this.ask();
   }
 
@@ -399,7 +409,7 @@ export class Session extends EventTarget {
       this.#doubtThere = term;
       return this.ask();
     }
-    if (this.#proving && reason === IN_DOUBT) return this.#giveUpProof();
+    if (this.#proving && reason === IN_DOUBT) return this.#giveUpProof({ forNow: true });
     if (this.#askAt === null) return this.ask();
     this.refusal = reason;
     this.#repeats = 1;
@@ -410,7 +420,7 @@ export class Session extends EventTarget {
     if (id?.length) this.#refusedId = id;
     // The admission of another ask has overtaken this, as from the last primary.
     if (--this.#asks > 0 && this.#id) return this.ask();
-    if (this.#proving && reason === IN_DOUBT) return this.#giveUpProof();
+    if (this.#proving && reason === IN_DOUBT) return this.#giveUpProof({ forNow: true });
     this.#askAt = performance.now() + Math.max(retry_ms, LEAST_RETRY_MS);
     this.refusal = reason;
     this.#repeats = 0;
@@ -418,6 +428,8 @@ export class Session extends EventTarget {
   }
 
   #admit({ session, room, erasures = [], engine = 0 }, fromPrimary) {
+    if (this.#proofPutOff && this.#place.length > 0 && !this.#first) return this.#proveAgain();
+    this.#proofPutOff = false;
     const moved = this.#place.cell !== this.#cell;
     if (room) this.#place.room = room;
     this.#id ??= session;

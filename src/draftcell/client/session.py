@@ -149,6 +149,7 @@ class PhoneSession:
         self._doubt_there: tuple[int, int, int] | None = None  # the term of another cell, which has the reply
         self._skipped: int | None = None  # a handover's ticket, whose admission came before the id was known
         self._proof_failed = False  # the cell could not match what an earlier ask showed
+        self._proof_put_off = False  # it could not for a doubt, so it is to be tried again once that lets an ask in
         self._first: Place | None = None  # of a reply that this one has yet to repeat
         self._was_closed = False  # its place, before this session opened it
         self._for_user = request.user is not None
@@ -344,9 +345,16 @@ class PhoneSession:
             return self.id
         return self._place.session if self._proving or self._place.cell != self._cell else None
 
-    def _give_up_proof(self) -> None:
+    def _give_up_proof(self, for_now: bool = False) -> None:
         """The cell lacks that text. The reply may simply have expired, so the request goes on without it."""
+        self._proof_put_off = for_now
         self._proof_failed, self._place.sure, self.ticket = True, False, self._next_ticket()
+        self._ask()
+
+    def _prove_again(self) -> None:
+        """Only a plain ask keeps a reply through a doubt. But it names no text, and the cell may now have two."""
+        self._proof_failed = self._proof_put_off = False
+        self._asks, self.ticket = 0, self._next_ticket()
         self._ask()
 
     def _start_over(self) -> None:
@@ -427,6 +435,11 @@ class PhoneSession:
     def _admit(self, admit: Admit, by_primary: bool) -> None:
         moved = self._place.cell != self._cell
         self._place.cell = self._cell  # whichever server says so, this cell has saved the session
+        if self._proof_put_off and self._place.length and not self.withheld:
+            self._doubt_there = None
+            self._prove_again()
+            return
+        self._proof_put_off = False
         self._place.served_on, self._doubt_there = self._clock.date(), None
         self._place.room = admit.room if isinstance(admit, NamingAdmit) and admit.room else self._place.room
         self._place.engine = admit.engine if isinstance(admit, NamingAdmit) else 0
@@ -498,7 +511,7 @@ class PhoneSession:
             self._ask()  # the admission of another ask has overtaken this, as from the last primary
             return
         if self._proving and self.id is None and refusal.reason == IN_DOUBT:
-            self._give_up_proof()
+            self._give_up_proof(for_now=True)
             return
         retry_s = max(refusal.retry_ms / 1000, LEAST_RETRY_S)
         self._cancel_retry()
@@ -514,7 +527,7 @@ class PhoneSession:
             self._doubt_there = wait.term
             self._ask()
         elif self._proving and self.id is None and wait.reason == IN_DOUBT:
-            self._give_up_proof()
+            self._give_up_proof(for_now=True)
         elif self._answer_by is None:
             self._ask()
         else:
