@@ -53,15 +53,18 @@ def test_denials_a_certificate_near_its_end_and_another_secret(tmp_path):
     with real_fleet(tmp_path, secure=True) as fleet:
         assert json.loads(fleet.http("a", "/status")[1])["concerns"] == []
 
-        async def ask():
+        async def ask(rider):
             urls = [fleet.settings.phone_url(fleet.settings.server("a"))]
-            async with Client(urls, fleet.credentials.issue("phone", "ada", -3600), tls=fleet.tls) as client:
+            async with Client(urls, fleet.credentials.issue("phone", rider, -3600), tls=fleet.tls) as client:
                 with pytest.raises(DeniedError):
                     [token async for token in client.ask(Request("Next train?", 1, 5))]
 
-        asyncio.run(ask())
-        told(fleet, "a", "denials", "every phone is being denied (1 in a row): the token has expired")
-        assert metric(fleet, "a", "denials_total") == 1
+        asyncio.run(ask("ada"))
+        assert metric(fleet, "a", 'concern{cause="denials"}') == 0
+        asyncio.run(ask("bob"))
+        asyncio.run(ask("eve"))
+        told(fleet, "a", "denials", "every phone is being denied (3 in a row): the token has expired")
+        assert metric(fleet, "a", "denials_total") == 3
         with riders(fleet, ["ada"]):
             assert metric(fleet, "a", 'concern{cause="denials"}') == 0
 

@@ -11,6 +11,7 @@ from warm import shared
 from draftcell.admin.client import AdminClient, AdminError
 from draftcell.admin.overview import overview
 from draftcell.cli import status
+from draftcell.lab.sim import switching
 from draftcell.protocol import phone as wire
 
 
@@ -160,18 +161,19 @@ def test_a_primary_that_phones_did_not_reach_says_so_after_handing_over():
 def test_denials_are_a_concern_only_while_every_phone_meets_one():
     sim = shared(running)
 
-    def deny():
-        spec = replace(sim.riders[0]._spec, phone="stranger")
+    def deny(phone):
+        spec = replace(sim.riders[0]._spec, phone=phone)
         link = sim.stations[0].dial(spec, sim.fleet.phone_url(sim.fleet.server("s0")), Probe(sim, sim.machines["s1"]))
-        link.send(wire.encode(wire.Hello(wire.VERSION, 0, "stranger", tokenizer=77)))
+        link.send(wire.encode(wire.Hello(wire.VERSION, 0, phone, tokenizer=77)))
         link.send(wire.encode(wire.Ask(1, LONG)))
         sim.run_for(0.5)
 
-    deny()
+    for _ in range(3):
+        deny("stranger")
     assert causes(sim) == []
-    deny()
-    deny()
-    assert "every phone is being denied (3 in a row): the phone's tokenizer" in state(sim).note
+    deny("second")
+    deny("third")
+    assert "every phone is being denied (5 in a row): the phone's tokenizer" in state(sim).note
     Probe(sim).ask(LONG)
     assert causes(sim) == []
 
@@ -280,3 +282,24 @@ def test_a_cell_with_no_verifier_in_reach_does_not_pass_for_served():
     sim.faults.kill(sim.machines["s2"])
     sim.run_for(4)
     assert state(sim).note == "not served: cell 0 has no verifier in reach"
+
+
+def bare_station():
+    return running(2, servers=5, lend=True, stations=[{"server": n, "verifier": {"absent": True}} for n in range(3)])
+
+
+def test_a_cell_with_no_verifier_in_reach_offers_no_seats():
+    sim = bare_station()
+    assert state(sim).ridership.seats_left > 0
+    for name in "s3", "s4":
+        sim.faults.kill(sim.machines[name])
+    sim.run_for(4)
+    assert (state(sim).serving, state(sim).ridership.seats_left, state(sim).ridership.limit) == (False, 0, "verifier")
+
+
+def test_a_station_with_no_verifier_names_a_helper_whose_engine_no_other_has():
+    sim = bare_station()
+    assert "engine" not in causes(sim)
+    switching.apply(sim, replace(sim.fleet.model, seed=2))
+    switching.restart(sim, [sim.machines["s4"]])
+    assert {each.about for each in sim.machines["s0"].node.concerns() if each.cause == "engine"} == {"s3", "s4"}

@@ -273,7 +273,7 @@ class Node:
         now, cells, exact = self._clock.time(), self.cells.values(), self.resources.model.exact
         found = [
             *concerns.of_server(self.resources, self._probes, now),
-            *concerns.of_denials(self._listener.denials, any(cell.connections for cell in cells), now),
+            *concerns.of_denials(self._listener.denials, now),
             *concerns.of_peers(self._peers, now),
             *(concern for cell in cells for concern in concerns.of_cell(cell, self._probes, now, exact)),
             *self.host_concerns(),

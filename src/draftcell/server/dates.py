@@ -12,8 +12,8 @@ from statistics import median_high, median_low
 
 from draftcell.admin.client import STATUS_WITHIN_S, AdminClient, AdminError
 from draftcell.admin.groups import near
-from draftcell.cell.health.concerns import MANY_DENIALS
 from draftcell.cell.node import Node
+from draftcell.engine.seating.connections import MANY_DENIALS
 from draftcell.errors import UserError
 from draftcell.net.credentials import Credentials
 from draftcell.protocol.admin import Concern

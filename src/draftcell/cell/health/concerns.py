@@ -1,5 +1,6 @@
 """Everything that is wrong on a server, or that would make the next failover fail, each with its cause."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from draftcell.cell.cell import Cell
@@ -8,9 +9,10 @@ from draftcell.cell.health.probes import Probes
 from draftcell.cell.peers import Peers
 from draftcell.cell.service import Resources, Service
 from draftcell.control.estimates.cost import LONGEST_WAIT_S
-from draftcell.engine.seating.connections import Denials
+from draftcell.engine.seating.connections import MANY_DENIALS, Denials
 from draftcell.ports import TOKEN_REFUSED
 from draftcell.protocol.admin import Concern
+from draftcell.protocol.engines import NOBODY
 from draftcell.protocol.limits import ALIVE_EVERY_S, LONGEST_ROUND_TRIP_S, PROMISED_WAIT_S
 from draftcell.replication.claims import lacking
 from draftcell.replication.timing import ABSENT_S
@@ -18,7 +20,7 @@ from draftcell.replication.timing import ABSENT_S
 LASTING_S = 3.0  # a failover or a restart is over sooner
 RECENT_S = 10.0  # a failed call is forgotten after this, and a move that has waited longer is stuck
 DENIALS_KEPT_S = 60.0
-MANY_DENIALS = 3
+PHONES_KEPT_S = 300.0  # within which different phones' denials add up
 UNHEARD_S = ALIVE_EVERY_S + ABSENT_S
 LINKED_WITHIN_S = 30.0
 MANY_PHONES = 10
@@ -38,9 +40,9 @@ def of_server(resources: Resources, probes: Probes, now: float) -> Iterator[Conc
         yield Concern("records", f"no failover is possible, as the record store fails: {probes.records_failure}")
 
 
-def of_denials(denials: Denials, linked: bool, now: float) -> Iterator[Concern]:
-    """One bad token among good ones is that phone's own matter."""
-    if denials.in_a_row >= (MANY_DENIALS if linked else 1) and now - denials.at < DENIALS_KEPT_S:
+def of_denials(denials: Denials, now: float) -> Iterator[Concern]:
+    """A bad token is its phone's own matter, however often she tries it, and even if nobody else comes."""
+    if denials.phones_since(now - PHONES_KEPT_S) >= MANY_DENIALS and now - denials.at < DENIALS_KEPT_S:
         yield Concern("denials", f"every phone is being denied ({denials.in_a_row} in a row): {denials.reason}")
 
 
@@ -111,6 +113,9 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
         yield Concern("unreached", f"{phones} phones of cell {number} reach this server only through a standby", number)
     if service.engines.known and not service.engines.given:
         yield Concern("waiting", f"cell {number} has no verifier in reach", number)
+    for name in _lone_helpers(service):
+        text = f"no other verifier in reach has the engine of {name}, so its replies cannot fail over"
+        yield Concern("engine", text, number, name)
     if now - service.engines.lost_at < LASTING_S:
         yield Concern("engine", f"replies in cell {number} wait, as no verifier in reach has their engine", number)
     if now - cell.meter.full_at < LASTING_S:
@@ -118,6 +123,17 @@ def _of_primary(cell: Cell, service: Service, now: float) -> Iterator[Concern]:
         yield Concern("full", f"cell {number} is full, and is turning phones away: {why}", number)
     if handover.held and now - handover.held_since > RECENT_S:
         yield Concern("handover", f"cell {number} cannot move yet: {handover.held}", number)
+
+
+def _lone_helpers(service: Service) -> list[str]:
+    """Those whose engine no other has. Servers that only verify may never speak, so their cells must compare them."""
+    if service.helpers.own_engine != NOBODY:
+        return []  # they compare their engines with this server's, in `of_peers`
+    helpers = [helper for helper in service.helpers.up() if not helper.stock.engine.pilot]
+    counts = Counter(helper.engine for helper in helpers)
+    if len(counts) < 2:
+        return []
+    return [helper.name for helper in helpers if counts[helper.engine] == 1]
 
 
 def _of_successors(cell: Cell, service: Service, now: float) -> Iterator[Concern]:

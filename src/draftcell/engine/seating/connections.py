@@ -7,6 +7,7 @@ from functools import partial
 from itertools import count
 from math import inf
 from typing import Protocol
+from zlib import crc32
 
 import msgspec
 
@@ -30,6 +31,7 @@ from draftcell.uplink.throttle import MOST_WAITING_BYTES, Throttle
 SPACING_S = 1 / limits.MESSAGES_PER_S
 BURST_S = (limits.MESSAGE_BURST + 0.5) * SPACING_S  # the half is for rounding
 OFFERED_BYTES_S = 16e6  # of changed prefixes, to all links together
+MANY_DENIALS = 3
 
 
 class Host(Protocol):
@@ -50,6 +52,20 @@ class Denials:
     in_a_row: int = 0  # since a phone was last let in
     at: float = -inf
     reason: str = ""
+    phones: dict[int, float] = field(default_factory=dict)  # the latest few in that row, by a hash of name or token
+
+    def add(self, phone: str, reason: str, now: float) -> None:
+        self.total, self.in_a_row, self.at, self.reason = self.total + 1, self.in_a_row + 1, now, reason
+        self.phones[crc32(phone.encode())] = now
+        if len(self.phones) > MANY_DENIALS:
+            del self.phones[min(self.phones, key=self.phones.__getitem__)]
+
+    def end_row(self) -> None:
+        self.in_a_row = 0
+        self.phones.clear()
+
+    def phones_since(self, since: float) -> int:
+        return sum(at > since for at in self.phones.values())
 
 
 class PhoneListener:
@@ -95,12 +111,12 @@ class PhoneListener:
 
     def _identify(self, connection: "PhoneConnection", first: Hello | Find) -> bool:
         if first.version != VERSION:
-            self.deny(connection, f"this server speaks version {VERSION} of the protocol")
+            self.deny(connection, f"this server speaks version {VERSION} of the protocol", token=first.credential)
             return False
         try:
             connection.grant = self._tokens.grant("phone", first.credential)
         except TokenError as error:
-            self.deny(connection, str(error), not isinstance(error, UncheckedError), error.rider)
+            self.deny(connection, str(error), not isinstance(error, UncheckedError), error.rider, first.credential)
             return False
         return True
 
@@ -118,7 +134,8 @@ class PhoneListener:
         if (host := self._find(hello.cell)) is None:
             connection.close(f"this server does not hold cell {hello.cell}")
         else:
-            self.denials.in_a_row *= hello.tokenizer not in (0, self._verifier.tokenizer)  # its ask may be denied
+            if hello.tokenizer in (0, self._verifier.tokenizer):  # or else its ask may yet be denied
+                self.denials.end_row()
             connection.prefixes, connection.relays, connection.tokenizer = hello.prefixes, hello.relays, hello.tokenizer
             self._let_in(connection, host, hello.cell)
 
@@ -171,10 +188,12 @@ class PhoneListener:
             return False
         return True
 
-    def deny(self, connection: "PhoneConnection", reason: str, sure: bool = True, rider: str = "") -> None:
+    def deny(
+        self, connection: "PhoneConnection", reason: str, sure: bool = True, rider: str = "", token: str = ""
+    ) -> None:
         """A phone gives up only on a close that is marked as a denial. A token that was not granted names `rider`."""
         self.logbook.denied(connection.grant.name or rider, connection.cell, reason)
-        self.denials = Denials(self.denials.total + 1, self.denials.in_a_row + 1, self.clock.time(), reason)
+        self.denials.add(connection.grant.name or rider or token, reason, self.clock.time())
         connection.close(f"{DENIED}{reason}" if sure else reason)
 
 
