@@ -136,7 +136,7 @@
   gather_facts: false
   tags: apply
   tasks:
-    - name: Apply them, and have the servers read their files again
+    - name: Apply them
       ansible.builtin.command: draftcell apply
       register: applied
       failed_when: applied.rc not in (0, 3)
@@ -144,6 +144,12 @@
     - name: Show what it said
       ansible.builtin.debug:
         msg: "{{ applied.stdout_lines + applied.stderr_lines }}"
+    # `apply` succeeds once its edition is in force, even if a key that was withdrawn still works.
+    - name: Make sure that every server has read its files and the identity provider's keys again
+      ansible.builtin.command: draftcell reload
+      register: reloaded
+      failed_when: reloaded.rc not in (0, 3)
+      changed_when: false
 
 - name: Set up the stations' gateways, for mobile apps
   hosts: gateways

@@ -1,6 +1,8 @@
 """The fleet file, which names the servers, the cells and the record store."""
 
 import re
+import unicodedata
+from collections.abc import Sequence
 from functools import cached_property, partial
 from ipaddress import IPv6Address
 from pathlib import Path
@@ -227,6 +229,7 @@ class ServerSettings(SettingsTable, frozen=True, kw_only=True):
     admin_port: Port = 7402  # HTTP
     url: PhoneUrl | None = None  # where phones reach it, if not at its host and port
     zone: Name | None = None  # servers of one zone may fail together; left out, the zone has the server's name
+    station: StationName | None = None  # for apps that name none; left out, the first whose home it was
     verifier: OwnVerifier = OwnVerifier()
     disk_only: bool = False  # it has no model, takes no phones, and holds only the cells whose `site_disk` it is
 
@@ -265,6 +268,16 @@ class CellSettings(SettingsTable, frozen=True, kw_only=True):
     def site(self) -> tuple[str, ...]:
         """Its home and its site disk, if it has one."""
         return (self.home, self.site_disk) if self.site_disk else ()
+
+
+def plain_name(station: str) -> str:
+    """As any keyboard would type it."""
+    return " ".join(unicodedata.normalize("NFKC", station).casefold().replace("\u2019", "'").split())
+
+
+def first_station(server: str, homed: Sequence[str]) -> str:
+    """Of the stations whose home a server is, the one that is its own if nothing else says."""
+    return next((name for name in homed if plain_name(name) == plain_name(server)), homed[0])
 
 
 class OwnSettings(SettingsTable, frozen=True, kw_only=True):
@@ -403,6 +416,15 @@ class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
         model = self.pilot.model if self.pilot and name in self.pilot_servers() else self.model
         return server.verifier.over(model) if (server := self.server(name)) else model
 
+    def own_station(self, name: str) -> str | None:
+        """The station that a server gives to apps which name none. One that was never a home gives the first."""
+        server = self.server(name)
+        if server is not None and server.station is not None:
+            return server.station
+        if homed := [cell.station_name for cell in self.cells if cell.home == name]:
+            return first_station(name, homed)
+        return self.cells[0].station_name if self.cells else None
+
     def pilot_cells(self) -> list[CellSettings]:
         return [cell for cell in self.cells if self.pilot and cell.station_name in self.pilot.stations]
 
@@ -506,7 +528,11 @@ class Fleet(OwnSettings, frozen=True, kw_only=True, dict=True):
 
 def check_addresses(fleet: Fleet) -> None:
     """For a fleet that is to run. One that is only planned needs no addresses."""
-    _check_verifiers(fleet)
+    check_verifiers(fleet)
+    check_ports(fleet)
+
+
+def check_ports(fleet: Fleet) -> None:
     taken: dict[tuple[str, int], str] = {}
     for server in fleet.servers:
         host = server.host.lower().removesuffix(".")
@@ -516,9 +542,14 @@ def check_addresses(fleet: Fleet) -> None:
                 raise UserError(f"servers: {server.host}:{port} is both {first} and {use}")
 
 
-def _check_verifiers(fleet: Fleet) -> None:
+def check_verifiers(fleet: Fleet) -> None:
+    """And the stations that servers and the pilot name, so give it the names that its edition keeps."""
     if len(verifiers := fleet.verifiers()) < 2:
         raise UserError("verifier.absent: two servers must have a verifier, or no reply could survive the loss of one")
+    stations = {plain_name(cell.station_name) for cell in fleet.cells}
+    for server in fleet.servers:
+        if server.station is not None and plain_name(server.station) not in stations:
+            raise UserError(f"servers: {server.name} has the station {server.station}, but no cell is of that station")
     if fleet.pilot is None:
         return
     for station in sorted({*fleet.pilot.stations} - {cell.station_name for cell in fleet.cells}):

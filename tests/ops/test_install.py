@@ -15,8 +15,9 @@ from zipfile import ZipFile
 
 import openai
 import pytest
+from identity import Signer, provider
 from msgspec.structs import replace
-from real_fleet import RealFleet, until
+from real_fleet import RealFleet, real_fleet, until
 
 from draftcell.lab.cluster.certificates import local_tls, write_secret
 from draftcell.lab.cluster.processes import DRAFTCELL, Children, Ports
@@ -156,3 +157,13 @@ def test_a_server_starts_on_its_old_release_until_the_manuals_last_step_and_keep
     assert shell("/opt/draftcell/bin/draftcell") == "1.0 my_engine\n"
     (step,) = re.findall(r'-a "(.*) && systemctl kill', (DEPLOY.parent / "docs/operations.md").read_text())
     assert shell(f"{step} && {step} && /opt/draftcell/bin/draftcell") == "2.0 my_engine\n"
+
+
+def test_the_playbook_fails_while_the_servers_cannot_read_the_providers_keys(tmp_path):
+    with provider(Signer("old")) as source, real_fleet(tmp_path, "ab", True, riders=source.settings) as fleet:
+        for name in "ab":
+            shutil.copytree(tmp_path / "tls", tmp_path / "hosts" / name / "tls")
+        source.status = 503
+        done = play(tmp_path, options=("--tags", "apply"))
+        assert done.returncode and "only in part" in done.stdout, done.stdout + done.stderr
+        assert fleet.run("apply").returncode == 0

@@ -91,6 +91,13 @@ def test_a_stations_own_name_is_never_taken_for_a_list():
     assert (command.chosen_cells(fleet, "all"), command.chosen_cells(fleet, "x,all,1")) == ([0], [1, 0])
 
 
+def test_a_station_is_found_as_any_keyboard_types_it_and_a_refusal_lists_the_names():
+    fleet = SimpleNamespace(cells=[CellSettings(id=4, home="a", station="St John\u2019s Wood")])
+    assert command.chosen_cells(fleet, "st  john's WOOD") == [4]
+    with pytest.raises(UserError, match="the stations are St John"):
+        command.chosen_cells(fleet, "harrow")
+
+
 def test_a_cell_that_refuses_a_notice_keeps_it_from_no_other(monkeypatch, capsys):
     async def call_board(admin, fleet, cell, body):
         if cell == 0:

@@ -74,6 +74,15 @@ def test_status_names_a_zone_that_the_fleet_cannot_do_without():
     assert warnings(sim) == [f"cell 0 would stop: if zone Y were lost, since {reason}"]
 
 
+def test_status_names_the_zone_of_the_only_verifier_that_a_cell_may_use():
+    servers = stations("ABCDEFGHIJ")
+    bare = [each if each["server"] in (1, 9) else each | {"verifier": {"absent": True}} for each in servers]
+    sim = running(1, servers=10, stations=bare, lend=False, for_s=3)
+    assert warnings(sim) == [
+        "cell 0 would stop: if zone B were lost, since every verifier that it may use is in that zone"
+    ]
+
+
 def test_status_names_the_zone_that_has_every_verifier():
     bare = [station | {"verifier": {"absent": True}} for station in stations("XYZ")]
     sim = running(1, servers=5, stations=bare + stations("XYZRR")[3:], lend=True, for_s=3)

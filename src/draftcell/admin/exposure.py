@@ -1,6 +1,6 @@
 """Whether the loss of one zone would stop a cell, as its servers stand now."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 from draftcell.protocol.admin import CellStatus
 from draftcell.settings import CellSettings, Fleet
@@ -29,6 +29,6 @@ def fatal_zones(fleet: Fleet, cell: CellSettings, lead: CellStatus, up: Collecti
             yield zone, "a takeover needs a second standby or the reserve outside that zone"
 
 
-def zone_of_all_verifiers(fleet: Fleet, up: Collection[str]) -> str | None:
-    zones = {fleet.zone_of(name) for name in fleet.verifiers() if name in up}
+def zone_of_all(fleet: Fleet, names: Iterable[str]) -> str | None:
+    zones = {fleet.zone_of(name) for name in names}
     return zones.pop() if len(zones) == 1 else None

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from draftcell.admin.client import AdminClient, answering
 from draftcell.admin.overview import CellView, Overview
-from draftcell.engine.lending.helpers import pool
+from draftcell.engine.lending.usable import pool_of, usable_verifiers
 from draftcell.protocol.admin import ServerStatus
 from draftcell.settings import CellSettings, Fleet, ServerSettings
 
@@ -88,8 +88,7 @@ def _scarce_verifiers(fleet: Fleet, cell: CellSettings) -> set[str]:
     candidates = fleet.candidates(cell)
     if not any(fleet.model_of(name).absent for name in candidates):
         return set()
-    nearby = pool(fleet.ring, cell.home, fleet.has_verifier) if fleet.lend else []
-    return {*filter(fleet.has_verifier, candidates), *nearby}
+    return set(pool_of(fleet, cell.id, candidates, fleet.has_verifier))
 
 
 def near(fleet: Fleet, name: str) -> list[ServerSettings]:
@@ -109,13 +108,16 @@ def needed(fleet: Fleet, up: Up) -> dict[str, str]:
         name for name, status in up.items() if any(each.cause in ("disk", "verifier") for each in status.concerns)
     }
     willing, found = {name for name, status in up.items() if not leaving(status)} - stalled, {}
+    # A server gains a verifier only when it restarts. So it goes first, if the others could not.
+    gaining = {name for name, status in up.items() if status.outdated and not status.engine}
+    usable = usable_verifiers(fleet)
     for cell in fleet.cells:
         for name in (candidates := fleet.candidates(cell)):
             if len(others := willing.intersection(candidates) - {name}) < 2:
                 found[name] = f"cell {cell.id} needs two other servers that take work"
             elif name in cell.site and others.isdisjoint(cell.site):
                 found[name] = f"cell {cell.id} needs one of its site's machines, {' or '.join(cell.site)}"
-        for name in (verifiers := _scarce_verifiers(fleet, cell)):
+        for name in (verifiers := set(usable[cell.id]) - gaining):
             if willing.isdisjoint(verifiers - {name}):
                 found.setdefault(name, f"cell {cell.id} needs another server that has a verifier")
     return found

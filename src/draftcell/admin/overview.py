@@ -6,8 +6,9 @@ from collections.abc import Iterator, Mapping
 from msgspec import Struct
 
 from draftcell.admin.causes import BUSY, EXPOSED, LATE, NO_ANSWER, NOT_SERVED, ON, FleetFinding, in_lines, some
-from draftcell.admin.client import AdminError
-from draftcell.admin.exposure import fatal_zones, zone_of_all_verifiers
+from draftcell.admin.client import AdminError, answering
+from draftcell.admin.exposure import fatal_zones, zone_of_all
+from draftcell.engine.lending.usable import usable_verifiers
 from draftcell.models.names import is_exact
 from draftcell.protocol.admin import CellStatus, Concern, Ridership, ServerStatus
 from draftcell.replication.claims import lacking
@@ -75,7 +76,7 @@ def overview(fleet: Fleet, answers: Mapping[str, ServerStatus | AdminError]) -> 
     for cell in cells:
         _add_worst_concern(cell, servers)
     if fleet.has_zones:
-        _add_fatal_zones(fleet, cells, reports, up)
+        _add_fatal_zones(fleet, cells, reports, answering(answers))
     newest = sorted((each for told in reports.values() for each in told.values()), key=lambda each: each.epoch)
     causes = in_lines(_findings(cells, servers, {each.cell: each.primary for each in newest if each.primary}))
     return Overview(causes, sum(c.phones for c in cells), sum(c.goodput_tokens_s for c in cells), cells, servers)
@@ -135,13 +136,15 @@ def _add_worst_concern(cell: CellView, servers: list[ServerView]) -> None:
 
 
 def _add_fatal_zones(
-    fleet: Fleet, cells: list[CellView], reports: dict[int, dict[str, CellStatus]], up: set[str]
+    fleet: Fleet, cells: list[CellView], reports: dict[int, dict[str, CellStatus]], up: Mapping[str, ServerStatus]
 ) -> None:
-    verifiers_zone = zone_of_all_verifiers(fleet, up)
+    usable = usable_verifiers(fleet)
+    running = {name for name, status in up.items() if status.engine}
     for settings, cell in zip(fleet.cells, cells, strict=True):
         if cell.serving and cell.primary:
-            if verifiers_zone:
-                cell.fatal_zones[verifiers_zone] = "every verifier that is up is in that zone"
+            if zone := zone_of_all(fleet, running.intersection([*usable[cell.cell], cell.primary, *cell.standbys])):
+                which = "that is up" if zone_of_all(fleet, running) else "that it may use"
+                cell.fatal_zones[zone] = f"every verifier {which} is in that zone"
             cell.fatal_zones.update(fatal_zones(fleet, settings, reports[cell.cell][cell.primary], up))
 
 

@@ -19,9 +19,10 @@ from draftcell.control.policies import make_controller
 from draftcell.engine import engines
 from draftcell.engine.lending.borrower import Borrower
 from draftcell.engine.lending.guard import Guard
-from draftcell.engine.lending.helpers import Helper, Helpers, narrowed, pool
+from draftcell.engine.lending.helpers import Helper, Helpers
 from draftcell.engine.lending.lender import Lender
 from draftcell.engine.lending.placement import Placement
+from draftcell.engine.lending.usable import pool_of
 from draftcell.engine.limits import Limit
 from draftcell.engine.loop import BatchLoop
 from draftcell.engine.meter import CellMeter
@@ -470,12 +471,7 @@ class Service:
         """By the fleet file as it is now. Reading that takes a walk over the whole fleet, so the answer is kept."""
         fleet, candidates = self._resources.fleet, self._context.candidates
         if self._known_layout is None or self._known_layout.fleet is not fleet:
-            if fleet.lend:
-                verifiers = pool(fleet.ring, candidates[0], fleet.has_verifier)
-                if not fleet.has_verifier(candidates[0]):
-                    verifiers = narrowed(verifiers, self._context.cell, fleet.zone_of)
-            else:
-                verifiers = [name for name in candidates if fleet.has_verifier(name)]
+            verifiers = pool_of(fleet, self._context.cell, candidates, fleet.has_verifier)
             homes = {cell.home for cell in fleet.cells if cell.id != self._context.cell}
             self._known_layout = Neighbourhood(fleet, verifiers, homes)
         return self._known_layout

@@ -14,7 +14,8 @@ from draftcell.admin.client import AbsentError, AdminClient, AdminError, AdminRe
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Several
 from draftcell.cli.reload import RELOAD_WITHIN_S, reload_all
 from draftcell.editions import edits
-from draftcell.editions.edition import Edition, FleetFile, latest, next_edition
+from draftcell.editions.coverage import uncovered
+from draftcell.editions.edition import Edition, FleetFile, carried_over, latest, next_edition
 from draftcell.editions.shelf import Sealed, Shelf, Shelved, sealed_body
 from draftcell.errors import UserError
 from draftcell.protocol.admin import ServerStatus
@@ -22,7 +23,7 @@ from draftcell.protocol.peer import Record
 from draftcell.records.client import opened_for_command
 from draftcell.records.lineage import Lineage, decoded
 from draftcell.records.store import LINEAGE, Store, StoreError
-from draftcell.settings import Fleet, ServerSettings, check_addresses
+from draftcell.settings import Fleet, ServerSettings, check_ports, check_verifiers
 
 UNKNOWN = "unknown"  # stands for the settings of a fleet that has run, if nothing that answers has them
 NO_NAMES = {"revoked": ()}
@@ -71,7 +72,7 @@ async def apply_file(
 ) -> int:
     """The servers in `without` need not take the edition."""
     file = FleetFile(path)
-    check_addresses(fleet := file.fleet(Edition(file.shared)))
+    check_ports(fleet := file.fleet(Edition(file.shared)))
     async with opened_for_command(file.own.records) as store, AdminClient(fleet) as admin:
         shelf, down = Shelf(store, file.own), None
         try:
@@ -184,12 +185,16 @@ def _edit(
     file: FleetFile, last: list[Edition], answers: Answers, deleting: Collection[str], over: Collection[str]
 ) -> Edition:
     """Prints what changes, and returns the edition to apply."""
-    new, refusals = file.fleet(Edition(file.shared)), []
+    new, refusals = file.fleet(carried_over(file.shared, last)), list[str]()
+    check_verifiers(new)
     if len(last) == 1 and last[0].id and last[0].settings == file.shared:
         print(f"no change from edition {last[0].id}")
         return last[0]
     working = {name for name, answer in answers.items() if not isinstance(answer, AbsentError)}
     working -= {name for name, status in answering(answers).items() if status.drained}
+    running = {name for name, status in answering(answers).items() if status.engine and not status.draining}
+    if not any(before.settings for before in last):
+        refusals += uncovered(None, new, running)
     for before in last:
         edited = before.id in ("", file.base, *over) or file.base in before.same_as
         if not edited and before.settings != file.shared:
@@ -200,6 +205,7 @@ def _edit(
             print(f"from edition {before.id}:" if before.id else "from the servers' own fleet files:")
             print(*(list(edits.changes(before.settings, file.shared)) or ["no change"]), sep="\n")
             refusals += edits.objections(old := file.fleet(before), new, working)
+            refusals += uncovered(old, new, running)
             if not {*deleting}.issuperset(lost := edits.losses(old, new)):
                 refusals.append(f"this deletes saved sessions. If you mean that, add --deleting {' '.join(lost)}")
     if refusals:
@@ -260,7 +266,8 @@ def _report(fleet: Fleet, edition: Edition, answers: Answers, without: Collectio
     taken = [server for server in fleet.servers if server.name in up and server.name not in behind]
     print(f"{len(taken)} of {len(fleet.servers)} servers have edition {edition.id}")
     lines = [f"no answer from {some(absent)}; each takes it when it starts or returns"] * bool(absent)
-    for line in (*lines, *_by_cause(behind)):
+    undone = {name: each.text for name in up.keys() - behind for each in up[name].concerns if each.undone}
+    for line in (*lines, *_by_cause(behind), *(f"reloaded only in part {each}" for each in _by_cause(undone))):
         print(line, file=sys.stderr)
     return 1 if behind.keys() - without else ONLY_ABSENT if absent else 0
 

@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from draftcell.admin.causes import some
 from draftcell.admin.client import AdminClient, AdminError, AdminRefusedError
 from draftcell.admin.notices import call_board
 from draftcell.cli.options import LOCAL_FLEET, FleetPath, Seconds
@@ -15,7 +16,7 @@ from draftcell.cli.screen import printable
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
 from draftcell.models.notices import Notice, Posting, checked
-from draftcell.settings import Fleet
+from draftcell.settings import Fleet, plain_name
 from draftcell.textfile import read_text
 
 RETRY_S = 0.3
@@ -56,7 +57,7 @@ def notice(
     timeout_s
         How long to wait for a cell that is not being served.
     """
-    settings = current_fleet(fleet)
+    settings = current_fleet(fleet, naming_stations=True)
     cells = chosen_cells(settings, station)
     if (text is not None) + bool(file) + clear > 1 or (clear and tools):
         raise UserError("give only one of TEXT, --file and --clear, and no --tools with --clear")
@@ -73,7 +74,7 @@ def chosen_cells(fleet: Fleet, stations: str) -> list[int]:
     """A station's own name comes first, even if it is `all` or has a comma. One unknown name stops the whole list."""
 
     def cells_of(name: str) -> list[int]:
-        named = [cell.id for cell in fleet.cells if cell.station_name == name]
+        named = [cell.id for cell in fleet.cells if plain_name(cell.station_name) == plain_name(name)]
         return named or [cell.id for cell in fleet.cells if str(cell.id) == name]
 
     if cells := cells_of(stations):
@@ -82,7 +83,8 @@ def chosen_cells(fleet: Fleet, stations: str) -> list[int]:
         return [cell.id for cell in fleet.cells]
     for name in map(str.strip, stations.split(",")):
         if not (found := cells_of(name)):
-            raise UserError(f"{name}: no station has that name, and no cell that number; `draftcell status` lists them")
+            known = some(list(dict.fromkeys(cell.station_name for cell in fleet.cells)))
+            raise UserError(f"{name}: no station has that name, and no cell that number; the stations are {known}")
         cells += found
     return list(dict.fromkeys(cells))
 

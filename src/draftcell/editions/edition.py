@@ -10,7 +10,7 @@ import secrets
 import socket
 import time
 import tomllib
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
@@ -19,7 +19,7 @@ import psutil
 from msgspec import Struct
 from msgspec.structs import replace
 
-from draftcell.settings import Fleet, OwnSettings, edition_number, placed, placed_own
+from draftcell.settings import Fleet, OwnSettings, edition_number, first_station, placed, placed_own
 from draftcell.tomlfile import converted, read_toml
 
 OWN_KEYS = OwnSettings.__struct_fields__
@@ -36,6 +36,7 @@ class Edition(Struct, frozen=True):
     same_as: tuple[str, ...] = ()  # those of its past since which the settings have not changed
     removed: tuple[str, ...] = ()  # the servers that it or an earlier edit took out of the fleet
     stations: dict[int, str] = {}  # by cell: a name that it keeps, though the settings no longer give it
+    own_stations: dict[str, str] = {}  # by server: the station that stays its own, though they would give it another
 
     def follows(self, other: "Edition") -> bool:
         return other.id in self.past if other.id else bool(self.id)
@@ -48,8 +49,14 @@ def next_edition(settings: dict[str, Any], earlier: Sequence[Edition], overdue: 
     overdue_at |= dict.fromkeys(overdue, number)
     same = (name for each in earlier if each.settings == settings for name in (*each.same_as, each.id) if name)
     identity = f"{number}-{secrets.token_hex(4)}"
-    removed, stations = removed_by(settings, earlier), kept_stations(settings, earlier)
-    return Edition(settings, identity, past, by_whom(), overdue_at, tuple(same), removed, stations)
+    kept = carried_over(settings, earlier)
+    return replace(kept, id=identity, past=past, made=by_whom(), overdue_at=overdue_at, same_as=tuple(same))
+
+
+def carried_over(settings: dict[str, Any], earlier: Sequence[Edition]) -> Edition:
+    """These settings, with all that only the editions before them can tell."""
+    named = Edition(settings, removed=removed_by(settings, earlier), stations=kept_stations(settings, earlier))
+    return replace(named, own_stations=kept_own_stations(named, earlier))
 
 
 def removed_by(settings: dict[str, Any], earlier: Iterable[Edition]) -> tuple[str, ...]:
@@ -72,10 +79,50 @@ def kept_stations(settings: dict[str, Any], earlier: Sequence[Edition]) -> dict[
     """
     names: dict[int, str] = {}
     for edition in earlier:
-        names |= {cell["id"]: cell.get("station", cell["home"]) for cell in edition.settings.get("cells", ())}
-        names |= edition.stations
+        names |= _station_names(edition)
     unnamed = [cell for cell in settings.get("cells", ()) if "station" not in cell and cell["id"] in names]
     return {cell["id"]: names[cell["id"]] for cell in unnamed if names[cell["id"]] != cell["home"]}
+
+
+def kept_own_stations(new: Edition, earlier: Sequence[Edition]) -> dict[str, str]:
+    """The servers that these settings alone would give another station than they had. Each keeps the one it had.
+
+    Apps and gateways that name no station get their server's own, so it must not change when a cell moves there.
+    A server whose cell has moved away keeps that station, unless it has become the home of another.
+    """
+    own_cells: dict[str, list[int]] = {}
+    for edition in earlier:
+        names = _station_names(edition)
+        for server, station in _own_stations(edition).items():
+            own_cells[server] = [cell for cell, name in names.items() if name == station]
+    names, homes, by_settings = _station_names(new), _homes(new), _own_stations(new)
+    kept = {}
+    for server in (each["name"] for each in new.settings.get("servers", ()) if "station" not in each):
+        cells = [cell for cell in own_cells.get(server, ()) if cell in names]
+        if server in homes.values():
+            cells = [cell for cell in cells if homes[cell] == server]
+        if cells and names[cells[0]] != by_settings.get(server):
+            kept[server] = names[cells[0]]
+    return kept
+
+
+def _station_names(edition: Edition) -> dict[int, str]:
+    cells = edition.settings.get("cells", ())
+    return {cell["id"]: cell.get("station", cell["home"]) for cell in cells} | edition.stations
+
+
+def _homes(edition: Edition) -> dict[int, str]:
+    return {cell["id"]: cell["home"] for cell in edition.settings.get("cells", ())}
+
+
+def _own_stations(edition: Edition) -> dict[str, str]:
+    """Of the servers that have a reason for theirs. One that was never a home gets the first for want of one."""
+    names, homed = _station_names(edition), defaultdict[str, list[str]](list)
+    for cell, home in _homes(edition).items():
+        homed[home].append(names[cell])
+    first = {server: first_station(server, stations) for server, stations in homed.items()}
+    given = {each["name"]: each["station"] for each in edition.settings.get("servers", ()) if "station" in each}
+    return first | given | edition.own_stations
 
 
 def by_whom() -> str:
@@ -117,6 +164,8 @@ class FleetFile:
         document: dict[str, Any] = ({"edition": edition.id} if edition.id else {}) | self._own | edition.settings
         if kept := {cell: {"station": name} for cell, name in edition.stations.items()}:
             document["cells"] = [cell | kept.get(cell["id"], {}) for cell in document["cells"]]
+        if own := {server: {"station": name} for server, name in edition.own_stations.items()}:
+            document["servers"] = [server | own.get(server["name"], {}) for server in document["servers"]]
         return document
 
     def note_base(self, edition: str) -> str:

@@ -1,6 +1,5 @@
 """What a phone that knows only a URL and a station's name is told. Every server can answer for the whole fleet."""
 
-import unicodedata
 from collections.abc import Mapping
 from hashlib import sha256
 
@@ -8,7 +7,7 @@ from draftcell.models.load import STAND_IN
 from draftcell.models.names import shown_name
 from draftcell.protocol.phone import DENIED, File, Found
 from draftcell.protocol.wording import Wording
-from draftcell.settings import CellSettings, Fleet, ModelSettings, cell_urls
+from draftcell.settings import CellSettings, Fleet, ModelSettings, cell_urls, plain_name
 
 MOST_BETTER = 3
 
@@ -35,13 +34,13 @@ class Directory:
         self._files = dict(files)
         self._cells: dict[str, list[CellSettings]] = {}
         for cell in fleet.cells:
-            self._cells.setdefault(_plain(cell.station_name), []).append(cell)
-        for cell in sorted(fleet.cells, key=lambda cell: cell.home != me)[:1]:
-            self._cells[""] = self._cells[_plain(cell.station_name)]
+            self._cells.setdefault(plain_name(cell.station_name), []).append(cell)
+        if (own := fleet.own_station(me)) is not None:
+            self._cells[""] = self._cells[plain_name(own)]
 
     def __call__(self, station: str, rider: str) -> Found | str:
         """The answer, or the reason to close the link with."""
-        if (cells := self._cells.get(_plain(station))) is None:
+        if (cells := self._cells.get(plain_name(station))) is None:
             return f"{DENIED}there is no station named {station}"
         # A rider's sessions are in one of a hub's cells, so it must always be given that one. Under this hash, a new
         # cell takes only its own part of the riders.
@@ -55,8 +54,3 @@ class Directory:
             others = (self._fleet.server(name) for name in names if (name in self._pilot_servers) == piloted)
             found.better = [self._fleet.phone_url(server) for server in others if server][:MOST_BETTER]
         return found
-
-
-def _plain(name: str) -> str:
-    """As any keyboard would type it."""
-    return " ".join(unicodedata.normalize("NFKC", name).casefold().replace("\u2019", "'").split())

@@ -312,7 +312,7 @@ class Keeper:
         if self._copy.resealing and self._learn(await self._copy.mend(edition)):
             self._news.set()
         moved = me and address(me) != address(self._config.server)  # so no command could reach it now
-        await self._settle(restart=bool(pending and moved))
+        await self._settle(restart=bool(edition.id and moved))
         return later
 
     async def _keep(self) -> None:
