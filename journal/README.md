@@ -158,6 +158,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 ## Operating a fleet
 
 - [Applying the fleet's settings](applying-settings.md)
+- [Judging an edit by each cell's verifiers](judging-edits.md)
 - [Restarting in groups](restarting-in-groups.md)
 - [A thousand stations: reloads, `status` and etcd](large-fleets.md)
 - [A storm day on many machines](storm-on-many-machines.md)

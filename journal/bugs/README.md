@@ -68,6 +68,18 @@ These known issues have no file here, and are recorded where they were found:
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
+| [Four faults in calls to the moderation service](moderation-faults.md) | fixed | testers of the rules and of outside services |
+| [vLLM's short flags got past the refusal of speculative decoding](vllm-flags-got-past-the-refusal.md) | fixed | a tester of the engines |
+| [A dead vLLM worker went unnoticed](dead-vllm-worker-went-unnoticed.md) | fixed | a tester of the engines |
+| [vLLM's workers left erased prompts in /dev/shm](vllm-left-prompts-in-shared-memory.md) | fixed | a tester of the engines |
+| [A vLLM reply mixed two models](vllm-reply-mixed-two-models.md) | fixed | a tester of the engines |
+| [`notice harrow` did not find the station `Harrow`](notice-wanted-the-exact-case.md) | fixed | a tester of a pilot's operation |
+| [A server stayed drained after a change of its host](drained-after-a-change-of-host.md) | fixed | a tester of the operator's tools |
+| [The playbook succeeded while a withdrawn key still worked](playbook-hid-a-failed-reload.md) | fixed | a tester of the operator's tools |
+| [One expired token paged that every phone was being denied](one-expired-token-paged.md) | fixed | a tester of a pilot's operation |
+| [`status` hid failures behind stations with no verifier](status-with-no-verifier-at-the-station.md) | fixed | testers of the operator's tools |
+| [`apply` took edits that stopped cells, or gave them a pilot's model](edits-that-darkened-cells.md) | fixed | testers of the operator's tools |
+| [Riders got another station's notice after a cell had moved](moved-cell-took-its-new-homes-riders.md) | fixed | a tester of the operator's tools |
 | [An app that had waited out a doubt got another text](ask-in-doubt-names-no-text.md) | fixed | reading the clients |
 | [A hanging dial was not repeated when a restored cell's epoch was lower](hanging-dial-after-a-restore.md) | fixed | `chaos` |
 | [An idle link between servers stays clogged after a cut](idle-link-stays-clogged.md) | fixed | `chaos` |
