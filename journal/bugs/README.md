@@ -68,6 +68,7 @@ These known issues have no file here, and are recorded where they were found:
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
+| [The simulator's judge forgot which text had been replaced](judge-forgets-the-replaced-text.md) | fixed | `chaos` |
 | [Four faults in calls to the moderation service](moderation-faults.md) | fixed | testers of the rules and of outside services |
 | [vLLM's short flags got past the refusal of speculative decoding](vllm-flags-got-past-the-refusal.md) | fixed | a tester of the engines |
 | [A dead vLLM worker went unnoticed](dead-vllm-worker-went-unnoticed.md) | fixed | a tester of the engines |

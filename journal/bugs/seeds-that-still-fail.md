@@ -342,11 +342,11 @@ Neither caught a file that is never written, or a merge that takes erased text, 
 
 ## The sweep at 41751286
 
-Four of 1,000 fresh seeds failed. All four fail in the same way at d17fae9c. No fix was tried, and none has a test of its own.
+Four of 1,000 fresh seeds failed. All four fail in the same way at d17fae9c. The first and the last have since been fixed.
 
 | Seed | What the check says | What is known |
 | --- | --- | --- |
-| 330000290 `restores` | Acknowledged text was replaced | The engine wavers, and the servers' dates are out by up to decades. Every disk and the store were wiped, and the rider asked again and got another text. One disk was then restored from before the wipe, and its text won. That is [the case which only dates can decide](../histories-that-never-met.md#what-no-design-can-do), and 0.6.0 fails the same seed. The judge has an excuse for it, and why that did not apply was not traced. It was not widened. |
+| 330000290 `restores` | Acknowledged text was replaced | The engine wavers, and the servers' dates are out by up to decades. Every disk and the store were wiped, and the rider asked again and got another text. One disk was then restored from before the wipe, and its text won. That is [the case which only dates can decide](../histories-that-never-met.md#what-no-design-can-do), and 0.6.0 fails the same seed. The judge has an excuse for it, and [missed it through a bug of its own](judge-forgets-the-replaced-text.md). |
 | 330000571 `hub` | A wait of 2.03 s | It began with the cell's return home. Not traced. |
 | 330000935 `hub` | A wait of 2.30 s | Not traced |
 | 330000956 `second` | A resume came 12.7 s late | Fixed: [a hanging dial was not repeated](hanging-dial-after-a-restore.md). |

@@ -177,6 +177,27 @@ def test_other_tokens_are_wrong_unless_the_engine_store_and_dates_all_were(wrong
         sim.run_for(1)
 
 
+@pytest.mark.parametrize("lacking", [None, "a wrong date", "a restore", "an engine that wavers", "other tokens"])
+def test_that_holds_too_once_the_other_tokens_have_been_sent(lacking, monkeypatch):
+    sim, custody = in_custody(sound=lacking == "an engine that wavers")
+    sim.primary().date_error_s = 3600 * (lacking != "a wrong date")
+    session = sim.primary().node.stored(0)[0]
+    if lacking != "a restore":
+        restore(sim, custody, *backup(sim))
+    if lacking == "other tokens":
+        session.tokens.pop()
+    else:
+        session.tokens[-1] += 1
+    sim.ledger._tokens[0, bytes.fromhex(session.session)].update(enumerate(session.tokens))
+    primaries_also_hold([session], monkeypatch)
+    if lacking is None:
+        sim.run_for(1)
+        assert len(sim.excused[Excuse.WRONG_DATES]) == 1
+        return
+    with found(Harm.LOST if lacking == "other tokens" else Harm.WRONG):
+        sim.run_for(1)
+
+
 def test_a_token_that_no_engine_made_is_wrong():
     sim = draw_fleet(rng := random.Random(0), 0)
     custody = Custody(sim, sound=False)

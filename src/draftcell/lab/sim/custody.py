@@ -147,7 +147,8 @@ class Custody:
                 ledger.fall_back(cell, session, lambda debt: debt.met_by(text))
                 trial.excused[Excuse.UNREAD].add(session)
                 return
-        self._outranked(session, harm, what, ledger.forks(cell, session, text))
+        # An ack of the new text overwrites the ledger's tokens, but the debt's last token still shows the difference.
+        self._outranked(session, harm, what, harm is Harm.WRONG or ledger.forks(cell, session, text))
 
     def _made_in(self, cell: int, session: bytes, text: list[int]) -> bool:
         """Whether the text goes on from what that cell acknowledged, or if that was no token, from what it saved."""
