@@ -6,6 +6,7 @@ from functools import partial
 import msgspec
 import pytest
 from msgspec.structs import replace
+from sim.test_restarted_apps import App
 from simulated import LONG, Probe, epochs, flowing, running
 
 from draftcell.net.credentials import Credentials
@@ -169,3 +170,15 @@ def test_a_home_that_cannot_take_an_edition_hands_its_cell_to_the_standby_that_h
     sim.run_for(10)
     assert (sim.primary(), epochs(sim)) == (successor, 2)
     sim.conclude()
+
+
+@pytest.mark.parametrize("behind", [False, True])
+def test_a_phone_that_the_primary_denies_waits_for_no_other_server_unless_the_primary_is_behind(behind):
+    sim = running(2, for_s=3)
+    revoke(sim.primary())
+    sim.faults.inject("pause", sim.members()[2])
+    sim.primary().node.resources.behind = behind
+    app = App(sim, 0, None)
+    session = app.phone.ask(LONG, app)
+    sim.run_for(0.3)
+    assert (session.over, app.phone.denial) == (not behind, wire.REVOKED)

@@ -1,9 +1,12 @@
 """An app that restarts and asks again gets the text that it showed. Engines waver, so any other text shows."""
 
+import json
+from itertools import product
+
 import pytest
 from client.scripted import Storage
 from msgspec.structs import replace
-from sim.test_moves_between_cells import fleet
+from sim.test_moves_between_cells import EAST, WEST, fleet
 from sim.test_scripted_histories import SESSION
 from sim.test_trails import backup, restore, visit
 from sim.test_two_histories import with_a_forgotten_text
@@ -113,3 +116,22 @@ def test_a_question_that_one_fleet_has_answered_can_be_asked_of_another():
                 cell.announce()
     App(trial, 2, storage).read_and_exit()
     assert App(other, 0, storage).read_and_exit()
+
+
+@pytest.mark.parametrize("exact", [True, False])
+def test_a_killed_apps_request_starts_over_beside_its_dead_cell_only_on_an_exact_engine(exact, monkeypatch):
+    monkeypatch.setattr("draftcell.cell.node.is_exact", lambda fingerprint: exact)
+    sim, storage = running({"cell": 0, "count": 1}, {"cell": 4, "count": 1}, servers=8, for_s=6), Storage()
+    first = (app := App(sim, 0, storage)).phone.ask(LONG, app)
+    sim.run_for(1)
+    shown, at_the_kill = list(first.shown), Storage(storage)
+    app.phone.vanish()
+    sim.faults.cut([*product(WEST, EAST), *product(EAST, WEST)])
+    for rider, data in at_the_kill.items():  # as if that were long ago
+        places = json.loads(data)
+        for place in places.values():
+            place["served_on"] -= sim.fleet.retention_s
+        at_the_kill[rider] = json.dumps(places).encode()
+    again = (app := App(sim, 4, at_the_kill)).phone.ask(LONG, app)
+    sim.run_for(10)
+    assert len(shown) > 1 and (again.shown[: len(shown)], again.admitted) == (shown * exact, True)

@@ -395,6 +395,11 @@ class Cell:
 
     # From the phones.
 
+    @property
+    def has_last_word(self) -> bool:
+        """A primary that knows its date or its settings to be wrong may soon be put right, or be replaced."""
+        return self.serving and not (self._resources.misdated or self._resources.behind)
+
     def seated(self, phone: str) -> bool:
         return self.service is not None and phone in self.service.scheduler.seats.by_phone
 

@@ -78,6 +78,11 @@ class Engines:
     def choose(self, tokenizer: int) -> EngineProfile | None:
         return next((engine for engine in self.given if readable(engine.identity, tokenizer)), None)
 
+    def exact(self, identity: int) -> int:
+        """For `NamingAdmit.engine`. Of an engine that the cell no longer gives, it may not know."""
+        known = (engine.wording for engine in self.given if engine.identity == identity)
+        return next((wording.engine for wording in known if not wording.inexact), 0)
+
     def replacing(self, wording: Wording | None, tokenizer: int) -> EngineProfile | None:
         """What the cell gives in place of the engine that a wording names."""
         if wording is None or not wording.engine or not self.given:

@@ -1,6 +1,7 @@
 """The running sessions of a cell that this server leads: drafts come in, sequences go to a batch, acks go out."""
 
 from collections import deque
+from collections.abc import Callable
 from functools import partial
 from math import inf
 
@@ -32,13 +33,15 @@ from draftcell.sessions.erasures import Erasures, owner
 from draftcell.sessions.session import Session
 
 
-def _admit(ticket: int, session: Session, cached: int, room: int, erasures: Erasures) -> Admit:
+def _admit(ticket: int, session: Session, cached: int, room: int, engine: int, erasures: Erasures) -> Admit:
     """A session that is served has outlived every erasure that is known, whether or not it names them."""
     named = tuple(erasures.ids(owner(session.head.phone))) if erasures else ()
     if (user := session.head.request.user) is not None:  # whose own erasures are not the phone's to know
-        return NamingAdmit(ticket, session.id, named, cached, room, erasures.mark(user))
+        return NamingAdmit(ticket, session.id, named, cached, room, erasures.mark(user), engine)
     more = bool(named or session.head.request.circle)
-    return NamingAdmit(ticket, session.id, named, cached * more, room) if more or room else Admit(ticket, session.id)
+    if more or room or engine:
+        return NamingAdmit(ticket, session.id, named, cached * more, room, engine=engine)
+    return Admit(ticket, session.id)
 
 
 class CellScheduler:
@@ -69,6 +72,7 @@ class CellScheduler:
         self._accounts = accounts
         self._ending: deque[float] = deque()  # for each reply whose last ack is held, when the one before went out
         self.verifier = verifier
+        self.exact_engine: Callable[[int], int] = lambda identity: 0  # its owner sets this
 
     @property
     def at_home(self) -> int:
@@ -132,7 +136,8 @@ class CellScheduler:
     def _post_admission(
         self, connection: PhoneConnection, ticket: int, session: Session, cached: int, awaited: bool = True
     ) -> None:
-        admit = _admit(ticket, session, cached, self.placement.room_of(session.id), self.primary.table.erasures)
+        room, engine = self.placement.room_of(session.id), self.exact_engine(session.engine)
+        admit = _admit(ticket, session, cached, room, engine, self.primary.table.erasures)
         if awaited:
             self.outbox.post(connection, admit)
         else:

@@ -22,7 +22,19 @@ from draftcell.ports import Clock, Link
 from draftcell.protocol import limits
 from draftcell.protocol.access import Grant, Tokens
 from draftcell.protocol.packed import read_phone
-from draftcell.protocol.phone import DENIED, VERSION, Alive, Ask, Draft, Find, Found, FromPhone, Hello, encode
+from draftcell.protocol.phone import (
+    BY_PRIMARY,
+    DENIED,
+    VERSION,
+    Alive,
+    Ask,
+    Draft,
+    Find,
+    Found,
+    FromPhone,
+    Hello,
+    encode,
+)
 from draftcell.protocol.strangers import Strangers
 from draftcell.settings import RuleSettings
 from draftcell.uplink import throttle as uplink
@@ -30,12 +42,17 @@ from draftcell.uplink.throttle import MOST_WAITING_BYTES, Throttle
 
 SPACING_S = 1 / limits.MESSAGES_PER_S
 BURST_S = (limits.MESSAGE_BURST + 0.5) * SPACING_S  # the half is for rounding
+MARKED_REASON_CHARS = 90  # which leaves room for both marks in a close frame
 OFFERED_BYTES_S = 16e6  # of changed prefixes, to all links together
 MANY_DENIALS = 3
 
 
 class Host(Protocol):
     """The cell that a connection has said hello to."""
+
+    @property
+    def has_last_word(self) -> bool:
+        """On a token: no other server could let in a phone that this one denies."""
 
     def seated(self, phone: str) -> bool: ...
 
@@ -129,6 +146,7 @@ class PhoneListener:
     def greet(self, connection: "PhoneConnection", hello: Hello) -> None:
         if self._find(hello.cell) is not None:  # or a stranger could name any number of cells
             connection.cell = hello.cell
+        connection.relays = hello.relays
         if not self._identify(connection, hello):
             return
         if (host := self._find(hello.cell)) is None:
@@ -136,7 +154,7 @@ class PhoneListener:
         else:
             if hello.tokenizer in (0, self._verifier.tokenizer):  # or else its ask may yet be denied
                 self.denials.end_row()
-            connection.prefixes, connection.relays, connection.tokenizer = hello.prefixes, hello.relays, hello.tokenizer
+            connection.prefixes, connection.tokenizer = hello.prefixes, hello.tokenizer
             self._let_in(connection, host, hello.cell)
 
     def adopt(self, connection: "PhoneConnection", cell: int, grant: Grant, tokenizer: int, relay: str) -> None:
@@ -194,7 +212,19 @@ class PhoneListener:
         """A phone gives up only on a close that is marked as a denial. A token that was not granted names `rider`."""
         self.logbook.denied(connection.grant.name or rider, connection.cell, reason)
         self.denials.add(connection.grant.name or rider or token, reason, self.clock.time())
-        connection.close(f"{DENIED}{reason}" if sure else reason)
+        if not sure:
+            connection.close(reason)
+        elif self._is_last_word(connection):
+            connection.close(f"{DENIED}{reason[:MARKED_REASON_CHARS]}{BY_PRIMARY}")
+        else:
+            connection.close(f"{DENIED}{reason}")
+
+    def _is_last_word(self, connection: "PhoneConnection") -> bool:
+        """On a hello, from a phone that would otherwise try to get in through each standby."""
+        if connection.cell is None or connection.host is not None or connection.relayed or not connection.relays:
+            return False
+        host = self._find(connection.cell)
+        return host is not None and host.has_last_word
 
 
 @dataclass(slots=True, eq=False, repr=False)
