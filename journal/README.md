@@ -132,6 +132,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [The operator's rules](operators-rules.md)
 - [When a client gives up](patience.md)
 - [A phone resumes every reply that it remembers by its hash](remembered-replies.md)
+- [A device's record of a reply is opened and closed](open-and-closed-records.md)
 
 ## Clients and the gateway
 

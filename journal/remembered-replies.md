@@ -1,5 +1,7 @@
 # A phone resumes every reply that it remembers by its hash
 
+[Its records are now opened and closed](open-and-closed-records.md), and [kept by fleet](bugs/another-fleets-record-blocks-a-question.md). The rest still holds.
+
 ## The problem
 
 Three known bugs gave a rider who asked again another text than she had been shown, if the engine was not deterministic:

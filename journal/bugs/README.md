@@ -489,3 +489,15 @@ These known issues have no file here, and are recorded where they were found:
 | [One long prompt at a station with no verifier crashed every verifier](long-prompt-crashes-every-verifier.md) | fixed | a tester of the pool |
 | [A station with no verifier reported that nothing was cached](guests-report-no-cached-tokens.md) | fixed | a tester who ran a pilot |
 | [A lone long request was refused for up to 20 s by idle hubs](long-text-sent-to-its-heir.md) | fixed | a simulated test |
+| [A device's record of its replies let another text pass](killed-app-is-shown-another-text.md) | fixed | a tester of the clients |
+| [Python's `resume` showed the stop string, and could give another text](resume-shows-the-stop-string.md) | fixed | a tester of the clients |
+| [Both clients stored a reply's record just after hearing that it was erased](erased-reply-stays-on-the-device.md) | fixed | a tester of the clients |
+| [A forked worker hung, and a stalled disk froze every reply in the app](device-disk-stops-the-app.md) | fixed | a tester of the clients |
+| [A question that one fleet had answered could not be asked of another](another-fleets-record-blocks-a-question.md) | fixed | a tester of the clients |
+| [JavaScript's `choices` waited at a cell in doubt](js-choices-wait-in-a-doubt.md) | fixed | a tester of the clients |
+| [A question that had no token waited a day for its dead cell](question-with-no-token-waits-a-day.md) | fixed | a tester of the clients |
+| [JavaScript's `close()` ended a reply's loop with no error](js-close-passes-for-a-whole-reply.md) | fixed | a tester of the clients |
+| [A denied phone waited out its patience if one server was down](denial-waits-for-a-dead-server.md) | fixed | a tester of the gateway |
+| [Each new phone waited out a hung home server](new-phone-waits-out-a-hung-home.md) | fixed | a tester of the gateway |
+| [`why` said that a rider who moved gave up, and told of a failure that `chat` had hidden](why-says-a-rider-who-moved-gave-up.md) | fixed | a tester who ran a pilot |
+| [Four slips of the example page](example-page-slips.md) | fixed | a tester of the pages |

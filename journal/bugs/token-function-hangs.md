@@ -15,8 +15,8 @@ The function was called once for each link, and a server with an open link is no
 
 ## The fix
 
-While a reply that has begun has no primary, the function is called again every 1.2 s for each link that waits. The first token to come is sent. Only a link's first call can fail it,
-and only until a token has come.
+While a phone needs a primary and has none, the function is called again every 1.2 s for each link that waits. The first token to come is sent. Only a link's first call can fail it,
+and only until a token has come. Python's `find_station` does the same. JavaScript's gives a try up after 3 s.
 
 A time limit on the call would be simpler, but a function that is always slower than the limit would then never get a phone in. Nor is a call cancelled, since the app may share it with other work.
 
@@ -26,5 +26,5 @@ Those on calls that hang in `tests/client/test_token_failures.py`, and "a token 
 
 ## What it cost
 
-In a failover or a move, a function that takes over 1.2 s gets further calls, as often as one that fails. A reply that has not begun makes none, and can still wait 12 s for a link.
+A function that takes over 1.2 s gets further calls, as often as one that fails. Until 0.8.0, a reply that had not begun made none, and could still wait 12 s for a link.
 A plain Python function runs on the event loop, so one that blocks stops the whole phone.
