@@ -12,6 +12,7 @@ class StubCell:
         self.reply, self.run = reply, run
         self.stall_at = None  # no token from this position on is sent
         self.answer = None  # takes a ticket, and gives what to send in place of an admission
+        self.length = None  # that any reply is measured to have
         self.denial = None
         self.revoked = set()
         self.retention_s, self.erasures = 900, {}  # by phone
@@ -80,6 +81,8 @@ class Peer:
             erasures = self.cell.erasures.get(self.phone, ())
             key, marks = f"the key after {erasures}".encode(), {user: self.mark(user) for user in message.users}
             self.send(wire.Kept(message.serial, self.cell.retention_s, erasures, key, marks=marks))
+        elif isinstance(message, wire.Measure):
+            self.send(wire.Measured(message.serial, self.cell.length))
         elif isinstance(message, wire.Leave):
             self.closed("")
 

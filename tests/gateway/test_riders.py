@@ -41,10 +41,10 @@ def deltas(events):
 
 
 @contextmanager
-def station_gateway(fleet):
+def station_gateway(fleet, *options):
     """Gives its process, and a function from a token to an SDK."""
     command = [*DRAFTCELL, "gateway", "--fleet", fleet.file, "--port", "0", "--riders", "--api-key", "operator"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process, ExitStack() as sdks:
+    with subprocess.Popen([*command, *options], stdout=subprocess.PIPE, text=True) as process, ExitStack() as sdks:
         try:
             url = re.search(r"http://\S+/v1", process.stdout.readline())[0]
             yield process, lambda token: sdks.enter_context(openai.OpenAI(base_url=url, api_key=token, max_retries=8))
@@ -183,7 +183,7 @@ def for_riders(clients, **options):
         return clients[-1]
 
     cells = []
-    return cells, serving(riders=partial(riders.Riders, make, 5), **options)
+    return cells, serving(riders=partial(riders.Riders, make, options.get("patience_s", 5)), **options)
 
 
 @in_loop

@@ -52,9 +52,21 @@ class Departures:
     def answer(self, service: Service, now: float) -> None:
         while self._kept and service.session_manager.ready:
             until, sender, fetch = self._kept.popleft()
-            if now <= until:
+            if now <= until and fetch.renews:
+                self._renew(service, fetch, now)
+            elif now <= until:
                 answer = self._decide(service, fetch, now)
                 service.scheduler.outbox.when_saved(partial(self._send, service, sender, fetch, answer))
+
+    def _renew(self, service: Service, fetch: Fetch, now: float) -> None:
+        """It follows the trail as far as the cell that is serving the reply."""
+        primary, session = service.primary, service.primary.table.owned(fetch.phone, fetch.session)
+        if session is None or session.left is None or session.left.moves < fetch.had:
+            return
+        if primary.doubt.whole(session):  # a copy that may be short keeps its stamp
+            service.scheduler.touch(session)
+            service.scheduler.outbox.flush_soon(now)
+        service.session_manager.migrations.pass_on(fetch, session.left)
 
     def _decide(self, service: Service, fetch: Fetch, now: float) -> Fetched:
         """The rider is asking for the session, so its copy here is kept, whatever the answer."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import secrets
+import ssl
 import sys
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -12,10 +13,11 @@ from typing import Annotated
 
 from cyclopts import Parameter
 
+from draftcell.cli.authority import TrustingNetwork
 from draftcell.cli.options import LOCAL_FLEET, Seconds, within
 from draftcell.cli.screen import printable
 from draftcell.cli.token_file import TokenFile, is_staff
-from draftcell.client import Client, ClientError, find_station, load_drafter, load_text, phone_tls
+from draftcell.client import Client, ClientError, find_station, load_drafter, load_text
 from draftcell.client.credential import TokenSource
 from draftcell.client.errors import DeniedError, OtherModelError
 from draftcell.client.phone import check_station
@@ -78,13 +80,14 @@ class Phones:
         self._options = options
         self._target = fleet.model if fleet else ModelSettings()
         ca = options.ca or (own.tls.ca if own.tls else None)
-        self._tls = phone_tls(ca) if ca else None
+        self._network = TrustingNetwork(Path(ca)) if ca else None
         self.tokens = None if options.token_file is None else TokenFile(options.token_file)
         self._issuer = Credentials(None if self.tokens else own.secret_file)
         self._staff_tokens: TokenFile | None = None
         self._published: NgramTable | None = None
         self._names: dict[int, str] = {}  # of the cells' stations
         self._filed: set[int] = set()  # the cells whose servers the fleet file gave
+        self._last_primary = ""
         self._finding: dict[int, asyncio.Task[int]] = {}
         if options.url is None:
             self._read_stations(fleet, stations)
@@ -97,6 +100,10 @@ class Phones:
                 raise UserError(printable(str(error))) from None
         self.model, self.text, self.stations.load = self.stations.model.name, self.stations.model.text, self._load
         self.drafter = options.drafter or (STAND_IN if self.model == STAND_IN else "none")
+
+    @property
+    def _tls(self) -> ssl.SSLContext | None:
+        return None if self._network is None else self._network.current_tls()
 
     def _read_stations(self, fleet: Fleet | None, stations: Sequence[str]) -> None:
         options = self._options
@@ -253,6 +260,10 @@ class Phones:
         """For a rider who calls a station's gateway. It drafts nothing, since that would use the station's cores."""
         return self._client(credential, None, remember=False, wired=True, clock=self._riders_clock)
 
+    def follow(self, linked: Client) -> None:
+        """Later phones dial that one's primary first. The cell's home may have hung, and would cost each a wait."""
+        self._last_primary = linked.known_servers[0]
+
     @cached_property
     def _riders_clock(self) -> Clock | None:
         """Each of a thousand phones sets four timers a second, and the event loop's own are dear."""
@@ -272,12 +283,13 @@ class Phones:
     ) -> Client:
         try:
             return Client(
-                self.stations.servers[self.stations.cell],
+                sorted(self.stations.servers[self.stations.cell], key=lambda url: url != self._last_primary),
                 credential,
                 cell=self.stations.cell,
                 text=self.text,
                 drafter=drafter,
                 tls=self._tls,
+                network=self._network,
                 patience_s=self._options.patience_s,
                 locate=self._locate,
                 remember=remember,

@@ -138,7 +138,7 @@ def gateway(
             stations=source.stations,
             context_tokens=model.context_tokens,
             one_rider=source.tokens is not None and len(source.tokens) == 1 and not riders,
-            riders=partial(Riders, source.riders_client, options.patience_s) if riders else None,
+            riders=partial(Riders, source.riders_client, options.patience_s, linked=source.follow) if riders else None,
             aliases=model_alias or (),
             staff=PhonePool(partial(source.client, staff=True), staff_phones, queue, options.patience_s)
             if staff_phones

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import operator
+import secrets
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterator, Sequence
 from contextlib import asynccontextmanager, suppress
@@ -27,6 +28,7 @@ from draftcell.client.errors import (
 )
 from draftcell.client.patience import Patience, awake_timeout
 from draftcell.client.phone import NoDrafter, Phone
+from draftcell.client.proxy import ProxyRole
 from draftcell.client.saved import Saved as Saved
 from draftcell.client.session import ANSWER_WITHIN_S, Listener
 from draftcell.client.station import find_model, find_station
@@ -40,7 +42,7 @@ from draftcell.models.text import ReplyText, Text, template_sum
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.ports import Clock, Network
-from draftcell.protocol.phone import MOST_USERS, Finish, Kept, Mark, Prefixes, Request
+from draftcell.protocol.phone import MOST_USERS, Finish, Kept, Mark, Prefixes, Renew, Request, encode
 from draftcell.protocol.requests import choices_objection, choices_of
 from draftcell.protocol.wording import Wording
 
@@ -460,6 +462,29 @@ class Client:
         async with self._patiently():
             await self._link()
 
+    def become_proxy(self) -> ProxyRole:
+        """Stand in for a rider who may have other proxies. A reply that she continues through one of those ends here.
+
+        A request for another reply is refused while one of those has her seat.
+        """
+        role = self._phone.proxy = ProxyRole(secrets.randbits(31))
+        return role
+
+    def renew(self, saved: Saved) -> None:
+        """The cell that `saved` names is to go on knowing where the reply is, for as long as it is kept here."""
+        if saved.cell != self._phone.cell:
+            self._phone.links.send(encode(Renew(saved.session, saved.cell)))
+
+    async def unfinished_length(self, session: bytes) -> int | None:
+        """For a proxy: how many tokens that reply has. None if it has ended, or this cell may not have them all."""
+        assert self._phone.proxy is not None
+        async with self._patiently():
+            while True:
+                await self._link()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(ENQUIRE_AGAIN_S):
+                        return await self._phone.proxy.measure(self._phone.links.send, session)
+
     def token_changed(self) -> None:
         """The token function now gives another token, so no denial of an earlier one may end a call."""
         self._phone.token_changed()
@@ -524,6 +549,11 @@ class Client:
             if self._phone.session is None:
                 self._reply = None
         return replace(self._kept, marks=marks)
+
+    def drop_text(self) -> None:
+        """In place of `forget_erased`, for an idle phone that is not worth a link. Its key goes too."""
+        self._key = self._reply = None
+        self._phone.forget(NOTHING_KEPT)
 
     @property
     def has_key(self) -> bool:

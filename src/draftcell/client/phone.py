@@ -12,6 +12,7 @@ from draftcell.client.drafting import LARGEST_COUNT, Chain, DraftingPace, NoDraf
 from draftcell.client.errors import DeniedError
 from draftcell.client.links import REDIAL_S, Links, ServerLink
 from draftcell.client.places import Place, Places, Storage
+from draftcell.client.proxy import ProxyRole
 from draftcell.client.quoting import Quoter
 from draftcell.client.saved import Saved
 from draftcell.client.session import Listener, PhoneSession, checked_request
@@ -30,9 +31,11 @@ from draftcell.protocol.phone import (
     Hello,
     Kept,
     Leave,
+    NamingError,
     Posted,
     Prefixes,
     Request,
+    ToProxy,
     encode,
 )
 from draftcell.protocol.wording import Wording
@@ -96,6 +99,7 @@ class Phone:
         self.told: Callable[[Kept], object] = lambda kept: None
         self.astray: Callable[[], object] = lambda: None
         self.linked: Callable[[], object] = lambda: None  # to a primary
+        self.proxy: ProxyRole | None = None
         self.enquiries = 0
         self._clock = clock
         self._network = network
@@ -177,10 +181,12 @@ class Phone:
     def _begin(self, session: PhoneSession) -> PhoneSession:
         self.denial = None
         self._latest = session
+        if self.proxy is not None:
+            self.proxy.begin()
         try:
             self.links.need(True)
             if self.links.primary is not None:
-                session.switched()
+                self._go_on(session)
         except BaseException:  # the app gets no session, so it could never end this one
             session.stop()
             raise
@@ -209,6 +215,8 @@ class Phone:
 
     def move(self, servers: Sequence[str], cell: int) -> None:
         """Go to another station's cell, taking the unfinished reply along."""
+        if self.proxy is not None:
+            self.proxy.begin()
         old_links = self.links
         self.links, self.cell = self._link_to(servers, cell), cell
         self.links.follow_move(old_links)
@@ -310,15 +318,28 @@ class Phone:
             self._places.served_by(primary.status.fleet)
         self.quoter.prefixes = self.links.prefixes(self.quoter.prefixes) or self.quoter.prefixes
         if session := self.session:
-            session.switched()
+            self._go_on(session)
         self.linked()
+
+    def _go_on(self, session: PhoneSession) -> None:
+        if self.proxy is not None:
+            self.proxy.introduce(self.links.send)
+        session.switched()
+
+    def heard_as_proxy(self, message: ToProxy) -> None:
+        if self.proxy is not None:
+            self.proxy.heard(message)
 
     def answered(self, message: Answer, by_primary: bool) -> None:
         session = self._latest
         if session is None or session.over:
             return
         if session.takes(message):
+            if isinstance(message, NamingError):
+                session.refused_id = message.id
             session.answered(message, by_primary)
+            if self.proxy is not None and isinstance(message, Ack) and message.tokens:
+                self.proxy.has_tokens(self.links.send)
             if session.over and isinstance(message, Ack):
                 self._clock.call_at(self._clock.time() + LEAVE_AFTER_S, partial(self._leave_after, session))
 

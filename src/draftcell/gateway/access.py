@@ -8,10 +8,16 @@ from http import HTTPStatus
 
 from aiohttp import hdrs, web
 
-from draftcell.gateway.errors import REQUEST_ID, RETRY_AFTER_MS, ApiError, bad_key
+from draftcell.gateway.errors import REQUEST_ID, RETRY_AFTER_MS, SHOULD_RETRY, ApiError, bad_key
 from draftcell.net.origins import LOCAL_HOST, listed
 
-BEARER = "Bearer "
+EXPOSED = hdrs.RETRY_AFTER, RETRY_AFTER_MS, REQUEST_ID, SHOULD_RETRY  # to web pages
+
+
+def bearer_of(header: str) -> str | None:
+    """The key or token in an Authorization header. HTTP lets the scheme have any case."""
+    scheme, space, given = header.partition(" ")
+    return given.lstrip(" ") if space and scheme.lower() == "bearer" else None
 
 
 @dataclass(frozen=True)
@@ -31,18 +37,18 @@ class GatewayAccess:
 
         A rider's goes by her name, since her token changes.
         """
-        caller = repr((rider, "" if rider else http.headers.get(hdrs.AUTHORIZATION, ""), salt))
+        caller = repr((rider, "" if rider else bearer_of(http.headers.get(hdrs.AUTHORIZATION, "")), salt))
         return hmac.digest(self._secret, caller.encode(), "sha256")[:16]
 
     def allows(self, header: str) -> bool:
         """Whether a connection may send a body and stay open. A rider's is closed if the cell then denies her."""
-        return self.has_key(header) or (self.riders and header.startswith(BEARER))
+        return self.has_key(header) or (self.riders and bearer_of(header) is not None)
 
     def has_key(self, header: str) -> bool:
         if not self.api_keys:
             return not self.riders
-        given = header.encode(errors="replace")
-        return any(hmac.compare_digest(given, f"{BEARER}{key}".encode()) for key in self.api_keys)
+        given = (bearer_of(header) or "").encode(errors="replace")
+        return any(hmac.compare_digest(given, key.encode()) for key in self.api_keys)
 
     def check(self, http: web.Request) -> str | None:
         """Returns the token that the cell must still check, if the caller may be a rider."""
@@ -58,7 +64,7 @@ class GatewayAccess:
         if not self.has_key(header):
             if not http.path.startswith("/v1/"):
                 raise bad_key(f"{http.path} is the operator's, and needs one of the gateway's own keys")
-            return header.removeprefix(BEARER)
+            return bearer_of(header)
         reads = http.method in (hdrs.METH_GET, hdrs.METH_HEAD)
         if reads and not self.api_keys and not LOCAL_HOST.fullmatch(http.host):
             # A page that has pointed its own name at loopback sends no Origin when it reads.
@@ -71,7 +77,7 @@ class GatewayAccess:
         if (origin := http.headers.get(hdrs.ORIGIN)) is None or not listed(origin, self.origins):
             return
         headers[hdrs.ACCESS_CONTROL_ALLOW_ORIGIN] = origin
-        headers[hdrs.ACCESS_CONTROL_EXPOSE_HEADERS] = f"{hdrs.RETRY_AFTER}, {RETRY_AFTER_MS}, {REQUEST_ID}"
+        headers[hdrs.ACCESS_CONTROL_EXPOSE_HEADERS] = ", ".join(EXPOSED)
         if is_preflight(http):
             headers[hdrs.ACCESS_CONTROL_ALLOW_METHODS] = "GET, POST, PUT, DELETE"
             headers[hdrs.ACCESS_CONTROL_ALLOW_HEADERS] = http.headers.get(hdrs.ACCESS_CONTROL_REQUEST_HEADERS, "")

@@ -12,6 +12,7 @@ from draftcell.gateway.errors import ApiError
 from draftcell.gateway.events import event
 from draftcell.gateway.messages import is_json
 from draftcell.gateway.responses.bookmark import Bookmark
+from draftcell.gateway.responses.streamed import Streamed
 from draftcell.models.replies import Delta
 from draftcell.models.thinking import ThoughtCounter
 from draftcell.models.written import WrittenChat
@@ -74,6 +75,7 @@ class Source:
     prompt_tokens: int
     began: Callable[[], object]  # called at its first text
     bookmark: Bookmark | None = None  # for a rider, who may ask for its events again
+    streamed: Streamed | None = None  # hers
 
 
 class Answer(ABC):

@@ -103,7 +103,7 @@ class Gateway:
         # Cancelling a handler whose caller has gone is what gives its seat back.
         runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=SHUTDOWN_S)
         await runner.setup()
-        chores = [asyncio.create_task(self._memory.keep_forgetting(self._holding_text))]
+        chores = [asyncio.create_task(self._memory.keep_forgetting(self._holding_text, self._absent))]
         if self._riders is not None:
             chores.append(asyncio.create_task(self._riders.keep_sweeping()))
         try:
@@ -166,6 +166,9 @@ class Gateway:
     def _holding_text(self) -> list[Client]:
         return [client for pool in self._pools() for client in pool.holding_text()]
 
+    def _absent(self) -> set[Client]:
+        return self._riders.absent() if self._riders else set()
+
     async def _list_shared(self, http: web.Request) -> web.Response:
         return web.json_response(msgspec.to_builtins(await self._pool.run("", shared_texts)))
 
@@ -190,8 +193,10 @@ class Gateway:
                 raise UnavailableError("this station does not give the model that began that response")
             self._catalogue.fit(client, model)
             try:
-                response = await continuation.resume(client, model, self._writer.conversation(http), call)
-                return await send(http, response, call, streamed=True)
+                conversation = self._writer.conversation(http)
+                response = await continuation.resume(client, model, conversation, rider.streamed, call)
+                with continuation.renewing(client):
+                    return await send(http, response, call, streamed=True)
             finally:
                 client.leave()
 

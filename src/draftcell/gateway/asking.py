@@ -12,6 +12,7 @@ from draftcell.client import Client, OtherModelError, Reply, RequestError, Unava
 from draftcell.gateway.answers import ReplyReading, Source
 from draftcell.gateway.catalogue import WRITINGS, Catalogue
 from draftcell.gateway.errors import from_client
+from draftcell.gateway.metrics import MeteredRequest
 from draftcell.gateway.pool import SEAT_WITHIN_S, PhonePool
 from draftcell.gateway.responses.bookmark import Bookmark
 from draftcell.gateway.riders import RIDER
@@ -59,7 +60,7 @@ class Asker:
             """A phone has one seat, so the choices run in turn. Part of the answer is made, so they wait for room."""
             for choice in others:
                 request = _unless_erased_since(reply, choice.request)
-                call.replies.append(await self._admitted(asked, request, client, math.inf))
+                call.replies.append(await self._admitted(asked, request, client, call, math.inf))
                 yield ReplyReading(call.replies[-1], choice.chat, repeatable=RIDER in http)
 
         # The status is held back until here, so that a refusal is one that the caller's library retries.
@@ -73,6 +74,7 @@ class Asker:
             if RIDER not in http:
                 return await send(http, asked.shape(source), call, body.stream)
             source.bookmark = Bookmark.of(reply.saved, first.chat, model.wording, asked.prompt_tokens, body)
+            source.streamed = http[RIDER].streamed
             with http[RIDER].reading(reply.saved.session, http):
                 return await send(http, asked.shape(source), call, body.stream)
         finally:
@@ -89,12 +91,14 @@ class Asker:
             raise OutdatedError
         await self._check_texts(incoming, asked, client)
         try:
-            reply = await self._admitted(asked, request, client, SEAT_WITHIN_S)
+            reply = await self._admitted(asked, request, client, incoming.call, SEAT_WITHIN_S)
         except OtherModelError:
             raise
         except RequestError as error:
             if error.code in FINAL_CODES and self._writer.hear_rules(client) != asked.rules:
                 raise OutdatedError from None
+            if asked.unless_saved is not None and error.code == "bad_request":
+                raise asked.unless_saved() from None
             raise from_client(error, asked.body.grammar_field()).renamed(asked.names) from None
         with contextlib.ExitStack() as unless_current:
             unless_current.enter_context(reply)
@@ -116,7 +120,9 @@ class Asker:
                 incoming.shared = replace(incoming.shared, notice=notice)
                 raise OutdatedError
 
-    async def _admitted(self, asked: Asked, request: Request, client: Client, seat_within_s: float) -> Reply:
+    async def _admitted(
+        self, asked: Asked, request: Request, client: Client, call: MeteredRequest, seat_within_s: float
+    ) -> Reply:
         """The reply to one choice, once it has a seat. A limit that the caller did not set shrinks to fit the cache."""
         body = asked.body
         if not request.prefix:
@@ -134,6 +140,8 @@ class Asker:
                 try:
                     await reply.admission()
                 except RequestError as error:
+                    if error.code in FINAL_CODES:
+                        call.refused_id = reply.id
                     if error.code == ERASED_SINCE and not follows_another:
                         await asked.conversation.confirm(asked.conversation.phones | {client})
                     elif str(error) == OVER_CACHE and body.max_tokens is None and request.max_tokens > SHORT_TOKENS:

@@ -195,6 +195,16 @@ class Body(Common, kw_only=True):
         """What to call the request's grammar in an error."""
         return "response_format"
 
+    def begin_with(self, shared: Shared, compulsory: str = "") -> None:
+        raise NotImplementedError
+
+    def do_without_shared(self) -> None:
+        """In place of `begin_with`, for a request that is written only so that its saved reply can be read."""
+
+    def may_take_tools(self) -> bool:
+        """Whether its tools are the notice's, and so depend on when it is written. Call before `begin_with`."""
+        return False
+
     def draws_seed(self) -> bool:
         return self.seed in (None, ANY_SEED)
 
@@ -255,9 +265,22 @@ class ChatBody(Body, kw_only=True):
             if compulsory:  # the app may have given it itself
                 own = own.strip().removeprefix(compulsory.strip()).lstrip()
             self.messages.insert(0, MessageBody("system", GAP.join(filter(None, (opening, own)))))
-        if self.notice and self.given_tools is None:
+        if self.may_take_tools():
             functions = (Function(*astuple(tool)) for tool in shared.notice.tools)
             self.given_tools = tuple(FunctionTool("function", each) for each in functions)
+
+    def do_without_shared(self) -> None:
+        if not self.may_take_tools():
+            return
+        names = {"any"} if self.tool_choice == "required" else set()
+        if isinstance(self.tool_choice, NamedTool):
+            names = {self.tool_choice.function.name}
+        elif isinstance(self.tool_choice, AllowedTools):
+            names = {tool.function.name for tool in self.tool_choice.allowed_tools.tools}
+        self.given_tools = tuple(FunctionTool("function", Function(name)) for name in sorted(names))
+
+    def may_take_tools(self) -> bool:
+        return self.notice and self.given_tools is None
 
     def grammar_field(self) -> str:
         return "tools" if self.tools and self.tool_choice != "none" else super().grammar_field()

@@ -2,18 +2,23 @@
 
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 from http import HTTPStatus
 
 from aiohttp import hdrs, web
 
 from draftcell.client import ClientError, RefusedError, RequestError, UnavailableError
+from draftcell.protocol.phone import REPLACED, SEAT_IN_USE
 from draftcell.protocol.requests import OVER_CACHE, TOO_LONG
 from draftcell.protocol.rules import CANNOT_CHECK, FINAL_CODES, PROMPT_OVER_LIMIT, reason_with
 
 REQUEST_ID = "X-Request-Id"  # OpenAI's SDKs show it on every answer and error
 RETRY_AFTER_MS = "Retry-After-Ms"
+SHOULD_RETRY = "X-Should-Retry"  # which OpenAI's SDKs obey, whatever the status
+RETRY_BUSY_S = 1.0
 RETRY_UNAVAILABLE_S = 2.0
+LONGEST_RETRY_S = 60.0  # that an SDK should sleep for by itself. Some obey any, and their app would hear nothing.
 # LiteLLM and LangChain know this error by the words "prompt is too long", and not by its code.
 EXCEEDS_CONTEXT = "The prompt is too long, and exceeds the context window"
 
@@ -29,6 +34,10 @@ class ApiError(Exception):
         kind = "rate_limit_error" if status == 429 else "invalid_request_error" if status < 500 else "server_error"
         self.body = {"error": {"message": message, "type": kind, "param": param, "code": code}}
 
+    def maker(self) -> Callable[[], "ApiError"]:
+        """For an object that keeps an error to raise. Raising a kept one would make a cycle of both, with any text."""
+        return partial(ApiError, self.status, self.code, str(self), self.retry_s, self.body["error"]["param"])
+
     def renamed(self, names: Mapping[str, str]) -> "ApiError":
         """Call the field at fault what another API calls it."""
         error = self.body["error"]
@@ -42,6 +51,10 @@ class ApiError(Exception):
         if self.retry_s is not None:
             headers[hdrs.RETRY_AFTER] = str(max(1, math.ceil(self.retry_s)))
             headers[RETRY_AFTER_MS] = str(math.ceil(1000 * self.retry_s))
+        if self.retry_s is not None and self.retry_s > LONGEST_RETRY_S:
+            headers[SHOULD_RETRY] = "false"
+        if self.code == REPLACED:  # a retry would take the seat back
+            headers[SHOULD_RETRY] = "false"
         return web.json_response(self.body, status=self.status, headers=headers)
 
 
@@ -51,6 +64,10 @@ def bad_field(name: str | None, message: str) -> ApiError:
 
 def bad_key(why: str) -> ApiError:
     return ApiError(HTTPStatus.UNAUTHORIZED, "invalid_api_key", why)
+
+
+def busy(why: str) -> ApiError:
+    return ApiError(HTTPStatus.TOO_MANY_REQUESTS, "gateway_busy", why, RETRY_BUSY_S)
 
 
 def from_objection(reason: str, grammar_field: str = "grammar") -> ApiError:
@@ -63,6 +80,8 @@ def from_objection(reason: str, grammar_field: str = "grammar") -> ApiError:
 
 
 def from_client(error: ClientError, grammar_field: str = "grammar") -> ApiError:
+    if isinstance(error, RefusedError) and str(error).startswith(SEAT_IN_USE):
+        return busy(SEAT_IN_USE)
     if isinstance(error, RefusedError):
         status = HTTPStatus.SERVICE_UNAVAILABLE if error.code in CANNOT_CHECK else HTTPStatus.TOO_MANY_REQUESTS
         return ApiError(status, error.code, str(error).removeprefix(reason_with(error.code, "")), error.retry_s)
@@ -72,6 +91,8 @@ def from_client(error: ClientError, grammar_field: str = "grammar") -> ApiError:
         return ApiError(HTTPStatus.BAD_REQUEST, error.code, str(error))
     if isinstance(error, UnavailableError):
         return ApiError(HTTPStatus.SERVICE_UNAVAILABLE, "cell_unavailable", str(error), RETRY_UNAVAILABLE_S)
+    if isinstance(error, RequestError) and error.code == REPLACED:
+        return ApiError(HTTPStatus.CONFLICT, error.code, str(error))
     if isinstance(error, RequestError) and error.code == "bad_request":
         return from_objection(str(error), grammar_field)
     return ApiError(HTTPStatus.BAD_GATEWAY, "cell_error", str(error))

@@ -16,6 +16,8 @@ from draftcell.client.patience import awake_timeout
 
 READER_PATIENCE_S = 30.0
 FLUSH_POLL_S = 0.002
+QUIET_S = 10.0  # a stream is silent for twice this at most. Proxies cut one after a minute, and some after half.
+KEEP_ALIVE = b": keep-alive\n\n"
 MOST_HELD_BYTES = 16 << 10
 HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
@@ -48,6 +50,8 @@ class _Body:
         self._chunked = chunked
         self._events: list[bytes] = []
         self._call_soon = asyncio.get_running_loop().call_soon
+        self._quiet = True  # since the timer was set
+        self._timer = asyncio.get_running_loop().call_later(QUIET_S, self._keep_alive)
 
     def add(self, data: bytes) -> None:
         if not self._events:
@@ -60,7 +64,18 @@ class _Body:
         self._events.clear()
         self.size = 0
         if data and not self._transport.is_closing():
+            self._quiet = False
             self._transport.write(b"%x\r\n%b\r\n" % (len(data), data) if self._chunked else data)
+
+    def close(self) -> None:
+        self._timer.cancel()
+
+    def _keep_alive(self) -> None:
+        """A long prefill, or thinking that the caller has asked not to see, makes no events."""
+        if self._quiet:
+            self.add(KEEP_ALIVE)
+        self._quiet = True
+        self._timer = asyncio.get_running_loop().call_later(QUIET_S, self._keep_alive)
 
 
 async def stream(
@@ -71,7 +86,7 @@ async def stream(
 ) -> web.StreamResponse:
     """Send the events, and call `ended` after the last. If they raise, `failure` gives the stream's last words.
 
-    No keep-alive comments are sent, since the `openai` SDK fails on one in a stream that has ids.
+    No event has an `id` line, since the `openai` SDK would then fail on a keep-alive comment.
 
     HTTP/1.0, which nginx speaks by default, has no chunks, so any orderly close ends a body. Until the last event has
     left this process, the kernel is therefore told to reset the connection instead, even if the process is killed.
@@ -94,17 +109,20 @@ async def stream(
                     if body.size >= MOST_HELD_BYTES or http.protocol.writing_paused:
                         await _let_out(http, body)
             except ClientError as error:
+                body.close()
                 body.add(failure(error))
                 body.write()
                 await _flush(transport)
                 return response
             ended()
+            body.close()
             body.write()
             if unframed and not http.secure:  # TLS marks the end itself, and closes only once that has been read
                 await _flush(transport)
                 _reset_at_close(transport, False)
             whole = True
     finally:
+        body.close()
         if not whole:
             transport.abort()
     return response

@@ -1,5 +1,6 @@
 """A rider's `Idempotency-Key`. The same key and body name the same session at the cell, through any gateway."""
 
+import dataclasses
 from hashlib import sha256
 
 import msgspec
@@ -7,6 +8,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from draftcell.gateway.bodies import WantedReply, decode_body
+from draftcell.protocol.marks import ONLY_SAVED
 
 HEADER = "Idempotency-Key"
 KEY_BYTES = 16
@@ -34,3 +36,15 @@ def keyed(choices: list[WantedReply], key: bytes) -> list[WantedReply]:
         return choice._replace(request=replace(choice.request, circle=circle))
 
     return [with_key(choice, index) for index, choice in enumerate(choices)]
+
+
+def with_any_tools(choice: WantedReply, may_call: bool) -> WantedReply:
+    """For a request whose tools are the notice's. Its saved reply may have calls though the notice now has no tools."""
+    chat = dataclasses.replace(choice.chat, has_tools=True, may_call=may_call)
+    stop = () if chat.structured else choice.request.stop  # or the cell could cut a call that its reader would not
+    return choice._replace(chat=chat, request=replace(choice.request, stop=stop))
+
+
+def only_if_saved(choice: WantedReply) -> WantedReply:
+    request = replace(choice.request, prefix=(), prompt=ONLY_SAVED, decoding=None)
+    return choice._replace(request=replace(request, circle=request.circle and replace(request.circle, chars=0)))

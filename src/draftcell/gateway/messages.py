@@ -39,6 +39,7 @@ class ChatToolCall(Strict):
     function: CalledFunction
     type: Literal["function"] = "function"
     index: int | None = None
+    provider_specific_fields: Any = None  # added by LiteLLM
 
 
 class MessageBody(Strict):
@@ -50,6 +51,7 @@ class MessageBody(Strict):
     parsed: Any = None
     reasoning: str = ""
     reasoning_content: str = ""  # its earlier name in vLLM
+    provider_specific_fields: Any = None  # LiteLLM's copy of the fields of an answer that it does not know
 
     def __post_init__(self) -> None:
         if self.role != "assistant" and (self.content is None or self.tool_calls):

@@ -5,17 +5,15 @@ import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import ExitStack, asynccontextmanager, nullcontext, suppress
-from http import HTTPStatus
 from typing import TypeVar
 
 from draftcell.client import Client, ClientError, DeniedError, RefusedError, UnavailableError
 from draftcell.client.patience import Patience, awake_timeout
 from draftcell.client.phone import TOKEN_DENIED
-from draftcell.gateway.errors import ApiError
+from draftcell.gateway.errors import ApiError, busy
 from draftcell.net.clock import RealClock
 from draftcell.protocol.limits import TOO_OFTEN
 
-RETRY_BUSY_S = 1.0
 DENIED_REST_S = 5.0
 PROBE_S = 3.0  # long enough to dial, or to see most failovers through
 SEAT_WITHIN_S = 1.0  # a short refusal, as for a phone that has just sent long prompts, is not worth a 429
@@ -43,8 +41,8 @@ class PhonePool:
         self._probe: asyncio.Task[None] | None = None
 
     def counts(self) -> dict[str, int]:
-        busy = len(self._clients) - len(self._idle)
-        return {"busy": busy, "free": self._size - busy, "denied": len(self._denied), "waiting": self._waiting}
+        used = len(self._clients) - len(self._idle)
+        return {"busy": used, "free": self._size - used, "denied": len(self._denied), "waiting": self._waiting}
 
     def holding_text(self) -> list[Client]:
         return [client for client in self._clients if client.holds_text]
@@ -173,5 +171,4 @@ class PhonePool:
         return self._clients[-1]
 
     def _busy(self, why: str) -> ApiError:
-        message = f"the gateway's phones ({len(self._clients)}) are all in use, and {why}"
-        return ApiError(HTTPStatus.TOO_MANY_REQUESTS, "gateway_busy", message, RETRY_BUSY_S)
+        return busy(f"the gateway's phones ({len(self._clients)}) are all in use, and {why}")

@@ -5,28 +5,32 @@ provider's keys and the revoked names as they are now. A token's claims are beli
 """
 
 import asyncio
+import hmac
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import ExitStack, asynccontextmanager, contextmanager
 from dataclasses import dataclass
-from http import HTTPStatus
+from functools import partial
 
 from aiohttp import web
 
-from draftcell.client import Client, DeniedError
-from draftcell.client.credential import TokenSource, check_credential, claims_of, rider_of
-from draftcell.gateway.errors import ApiError, bad_key
-from draftcell.gateway.pool import RETRY_BUSY_S, PhonePool
+from draftcell.client import Client, DeniedError, RefusedError
+from draftcell.client.credential import TokenSource, check_credential, rider_of
+from draftcell.gateway.checks import Checks, expiry_of, lane_of
+from draftcell.gateway.errors import bad_key, busy
+from draftcell.gateway.liveness import SeatHolder
+from draftcell.gateway.pool import PhonePool
 from draftcell.gateway.responses.memory import ResponseMemory
+from draftcell.gateway.responses.streamed import Streamed
 from draftcell.gateway.turnstile import Turnstile
+from draftcell.protocol.phone import SEAT_IN_USE
 
 TRUSTED_S = 10.0  # for a token that the cell has taken. The cell still checks her name whenever text is asked for.
-MOST_CHECKS = 64  # at once, so that a flood of bad tokens does not become one of links at the cell
-MOST_UNCHECKED = 2048  # callers that wait for those
 MOST_RIDERS = 2000  # each holds a link to the cell's servers
 MOST_WAITING = 8  # requests of one rider, behind the one that has her seat
 MOST_REQUESTS = 32  # of one rider at once, on all routes
+PRESS_EVERY_S = 0.5
 IDLE_S = 60.0
 SWEEP_EVERY_S = 5.0
 
@@ -50,12 +54,19 @@ class GatewayRider:
         self.name = name
         self._token = LatestToken(token)
         self.client = client = make(self._token.get)
+        self._proxy = client.become_proxy()
+        self._wait_s = wait_s
         self.pool = PhonePool(lambda number: client, 1, MOST_WAITING, wait_s)
         self.requests = 0  # under way
         self.seen_at = time.monotonic()
         self.turn_to_read = asyncio.Lock()  # so that her bodies take only one of the threads that read them
+        self.streamed = Streamed(client)
+        self._holder: SeatHolder | None = None
         self._in_line = 0  # of her requests, those that want her seat or have it
         self._readers: dict[bytes, web.Request] = {}  # by the name of the reply that each is reading
+
+    def has(self, token: str) -> bool:
+        return hmac.compare_digest(token.encode(), self._token.text.encode())
 
     def use(self, token: str) -> None:
         """Her phone may be dialling with an expired token just now, to ask about her stored responses."""
@@ -67,7 +78,7 @@ class GatewayRider:
     def place(self) -> Iterator[None]:
         """A place in her line, which a request takes before any work or memory is spent on it."""
         if self._in_line > MOST_WAITING:
-            raise _too_many(f"{MOST_WAITING} of your requests are waiting for your seat")
+            raise busy(f"{MOST_WAITING} of your requests are waiting for your seat")
         self._in_line += 1
         try:
             yield
@@ -78,8 +89,31 @@ class GatewayRider:
         self, http: web.Request, reply: bytes | None, use: Callable[[Client], Awaitable[web.StreamResponse]]
     ) -> web.StreamResponse:
         """Give the request her phone, once those ahead of it have ended. `reply` names its reply, if that is known."""
-        with self.reading(reply, http):
-            return await self.pool.run("", use)
+
+        async def seated(client: Client) -> web.StreamResponse:
+            pressing.cancel()
+            holder = self._holder = SeatHolder(http)
+            self._proxy.wanted = holder.wanted
+            try:
+                return await _once_her_seat_is_free(partial(use, client), until)
+            finally:
+                self._holder = None
+                self._proxy.let_go()
+                holder.release()
+
+        until, pressing = time.monotonic() + self._wait_s, asyncio.create_task(self._press())
+        try:
+            with self.reading(reply, http):
+                return await self.pool.run("", seated)
+        finally:
+            pressing.cancel()
+
+    async def _press(self) -> None:
+        """While a request waits for her seat, the connection that has it must show that it is alive."""
+        while True:
+            if self._holder is not None:
+                self._holder.wanted()
+            await asyncio.sleep(PRESS_EVERY_S)
 
     @contextmanager
     def reading(self, reply: bytes | None, http: web.Request) -> Iterator[None]:
@@ -97,33 +131,49 @@ class GatewayRider:
                 del self._readers[reply]
 
 
+async def _once_her_seat_is_free(ask: Callable[[], Awaitable[web.StreamResponse]], until: float) -> web.StreamResponse:
+    """Her request at another gateway may have it. This one then waits as it would behind one here."""
+    while True:
+        try:
+            return await ask()
+        except RefusedError as refusal:
+            if not str(refusal).startswith(SEAT_IN_USE) or time.monotonic() + refusal.retry_s > until:
+                raise
+            retry_s = refusal.retry_s
+        await asyncio.sleep(retry_s)
+
+
 RIDER = web.RequestKey("rider", GatewayRider)  # of a request that came with her own token
 
 
 class Riders:
     """Owns the riders who have called lately, and the tokens that the cell has lately taken."""
 
-    def __init__(self, make: MakeClient, wait_s: float, memory: ResponseMemory) -> None:
+    def __init__(
+        self,
+        make: MakeClient,
+        wait_s: float,
+        memory: ResponseMemory,
+        linked: Callable[[Client], object] = lambda phone: None,
+    ) -> None:
+        """`linked` is told each phone that has just found the primary, so that `make` can start the next one there."""
+        self._linked = linked
         self._make = make
         self._wait_s = wait_s
         self._memory = memory
         self._riders: dict[str, GatewayRider] = {}
         self._idle: OrderedDict[str, GatewayRider] = OrderedDict()  # those with no request, longest away first
         self._trusted_until: dict[str, float] = {}  # by token: a date, as its own expiry is
-        self._checking = asyncio.Semaphore(MOST_CHECKS)
-        self._unchecked = 0
+        self._checks = Checks(wait_s)
         self._turnstile = Turnstile()
         self._signing_in: set[GatewayRider] = set()  # a move takes their phones along too
 
     @asynccontextmanager
     async def signed_in(self, token: str) -> AsyncIterator[GatewayRider]:
         """The token's rider, who is kept until the block ends. Raises an `ApiError` if the cell denies it."""
-        trusted = 0 < self._trusted_until.get(token, 0) - time.time() <= TRUSTED_S
-        rider = self._riders.get(rider_of(token)) if trusted else None
-        if rider is None:
-            rider = await self._check(token)
+        rider = self._trusted(token) or await self._check(token)
         if rider.requests >= MOST_REQUESTS:
-            raise _too_many(f"{MOST_REQUESTS} of your requests are under way")
+            raise busy(f"{MOST_REQUESTS} of your requests are under way")
         rider.use(token)
         rider.requests += 1
         self._idle.pop(rider.name, None)
@@ -137,6 +187,10 @@ class Riders:
 
     def pools(self) -> list[PhonePool]:
         return [rider.pool for rider in (*self._riders.values(), *self._signing_in)]
+
+    def absent(self) -> set[Client]:
+        """The phones of riders who have no request under way, and whose links have closed."""
+        return {rider.client for rider in self._idle.values() if rider.client.primary is None}
 
     async def keep_sweeping(self) -> None:
         """Let idle riders go. One with a stored response stays, since only her phone can hear that it was erased."""
@@ -152,6 +206,10 @@ class Riders:
             if not self._memory.needs(rider.client):
                 self._drop(rider)
 
+    def _trusted(self, token: str) -> GatewayRider | None:
+        trusted = 0 < self._trusted_until.get(token, 0) - time.time() <= TRUSTED_S
+        return self._riders.get(rider_of(token)) if trusted else None
+
     async def _check(self, token: str) -> GatewayRider:
         """On a new phone, since a forged token may have the name of a rider who is here.
 
@@ -161,46 +219,42 @@ class Riders:
             check_credential(token)
         except ValueError:
             raise bad_key("send your phone token as the API key") from None
-        if self._unchecked >= MOST_UNCHECKED:
-            raise _busy("too many tokens are waiting to be checked")
-        with ExitStack() as unless_kept:
-            newcomer = await self._sign_in(token, unless_kept)
-            self._trust(token)
-            if newcomer.name not in self._riders:
-                self._make_room()
-                self._riders[newcomer.name] = newcomer
-                unless_kept.pop_all()
-            return self._riders[newcomer.name]
+        taken_before = (here := self._riders.get(rider_of(token))) is not None and here.has(token)
+        async with self._checks.turn(token, lane_of(taken_before, expiry_of(token), time.time())):
+            if (rider := self._trusted(token)) is not None:  # by the check of another of her requests
+                return rider
+            with ExitStack() as unless_kept:
+                newcomer = await self._sign_in(token, unless_kept)
+                self._trust(token)
+                if newcomer.name not in self._riders:
+                    self._make_room()
+                    self._riders[newcomer.name] = newcomer
+                    unless_kept.pop_all()
+                return self._riders[newcomer.name]
 
     async def _sign_in(self, token: str, closing: ExitStack) -> GatewayRider:
-        self._unchecked += 1
+        newcomer = GatewayRider(rider_of(token), token, self._make, self._wait_s)
+        newcomer.client.wake_by = self._turnstile.enter
+        closing.callback(newcomer.pool.close)
+        self._signing_in.add(newcomer)
         try:
-            async with self._checking:
-                newcomer = GatewayRider(rider_of(token), token, self._make, self._wait_s)
-                newcomer.client.wake_by = self._turnstile.enter
-                closing.callback(newcomer.pool.close)
-                self._signing_in.add(newcomer)
-                try:
-                    await newcomer.client.sign_in()
-                finally:
-                    self._signing_in.remove(newcomer)
-                return newcomer
+            await newcomer.client.sign_in()
         except DeniedError as denial:
             raise bad_key(str(denial)) from None
         finally:
-            self._unchecked -= 1
+            self._signing_in.remove(newcomer)
+        self._linked(newcomer.client)
+        return newcomer
 
     def _trust(self, token: str) -> None:
-        expires = claims_of(token).get("exp")
-        until = time.time() + TRUSTED_S
-        self._trusted_until[token] = min(until, expires) if isinstance(expires, int | float) else until
+        self._trusted_until[token] = min(time.time() + TRUSTED_S, expiry_of(token))
 
     def _make_room(self) -> None:
         """The rider who has been away longest goes, with her stored responses."""
         if len(self._riders) < MOST_RIDERS:
             return
         if not self._idle:
-            raise _busy(f"it is serving {MOST_RIDERS} riders")
+            raise busy(f"the gateway is full: it is serving {MOST_RIDERS} riders")
         rider = next(iter(self._idle.values()))
         self._memory.forget_phone(rider.client)
         self._drop(rider)
@@ -208,11 +262,3 @@ class Riders:
     def _drop(self, rider: GatewayRider) -> None:
         del self._riders[rider.name], self._idle[rider.name]
         rider.pool.close()
-
-
-def _busy(why: str) -> ApiError:
-    return ApiError(HTTPStatus.TOO_MANY_REQUESTS, "gateway_busy", f"the gateway is full: {why}", RETRY_BUSY_S)
-
-
-def _too_many(why: str) -> ApiError:
-    return ApiError(HTTPStatus.TOO_MANY_REQUESTS, "gateway_busy", why, RETRY_BUSY_S)

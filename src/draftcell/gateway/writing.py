@@ -64,6 +64,7 @@ class Asked(NamedTuple):
     model: CellModel  # that it is written for
     expected: CellModel  # of the cell, at that time
     rules: Rules  # likewise
+    unless_saved: Callable[[], ApiError] | None = None  # why it cannot be asked anew
 
 
 class Writer:
@@ -104,7 +105,26 @@ class Writer:
         return asked
 
     def _read(self, incoming: Incoming, models: list[CellModel]) -> Asked | Step:
-        """It can take seconds, so it must not run on the loop. If it needs the cell, it says what to await first."""
+        """It can take seconds, so it must not run on the loop. If it needs the cell, it says what to await first.
+
+        A repeat is owed its saved reply, even if it cannot be written with the operator's texts as they are now.
+        """
+        try:
+            return self._written(incoming, models, with_shared=True)
+        except ApiError as error:
+            has_key = RIDER in incoming.http and incoming.http.headers.get(idempotency.HEADER)
+            if not has_key or (incoming.shared is None and not self._rules.system_prompt):
+                raise
+            unless_saved = error.maker()
+        try:
+            asked = self._written(incoming, models, with_shared=False)
+        except ApiError:
+            raise unless_saved() from None
+        if not isinstance(asked, Asked):
+            return asked
+        return asked._replace(choices=list(map(idempotency.only_if_saved, asked.choices)), unless_saved=unless_saved)
+
+    def _written(self, incoming: Incoming, models: list[CellModel], with_shared: bool) -> Asked | Step:
         http, kind = incoming.http, incoming.kind
         shape: Callable[[Source], Answer] = Completion
         names, conversation, rules = {}, self.conversation(http), self._rules
@@ -119,7 +139,11 @@ class Writer:
                 history, conversation.stored = body.history(conversation), bool(body.store)
                 shape = partial(Response, echo_of(body), history, conversation)
                 body, names = body.chat(history), CHAT_NAMES
-            body.begin_with(incoming.shared or Shared(), rules.system_prompt)
+            takes_tools = body.may_take_tools()
+            if with_shared:
+                body.begin_with(incoming.shared or Shared(), rules.system_prompt)
+            else:
+                body.do_without_shared()
             key = idempotency.key_of(http, incoming.data) if RIDER in http else None
             if key is not None and body.draws_seed():
                 body.seed = idempotency.seed_of(key)
@@ -141,6 +165,8 @@ class Writer:
             return partial(conversation.confirm, conversation.phones)
         if most is not None and max(counts) >= most:
             raise from_objection(f"{TOO_LONG} {max(counts)} tokens, and prompt and reply must fit in {most}")
+        if key is not None and takes_tools and isinstance(body, ChatBody):
+            choices = [idempotency.with_any_tools(each, may_call=body.tool_choice != "none") for each in choices]
         if key is not None:
             choices = idempotency.keyed(choices, key)
         return Asked(body, choices, sum(counts), shape, names, conversation, model, models[0], rules)

@@ -484,6 +484,7 @@ class Fetch(CellMessage):
     owed: bool = False  # likewise
     behind: Behind = (0, 0)  # of `after`
     current: bool = False  # she has repeated her request after a challenge, so it is no late message
+    renews: bool = False  # it asks for nothing, and only keeps a copy that was handed on from expiring
 
 
 class Fetched(CellMessage):

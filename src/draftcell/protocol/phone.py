@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from draftcell.protocol import limits
+from draftcell.protocol.rules import FINAL_CODES
 from draftcell.protocol.wording import Wording, checksum
 
 VERSION = 1
@@ -306,6 +307,27 @@ class Look(PhoneMessage, tag=11):
     text: bool  # or else only its tools
 
 
+class Proxy(PhoneMessage, tag=12):
+    """This phone stands in for a rider whose own connection to it may die unnoticed (`engine.seating.proxies`)."""
+
+    number: Count  # which tells it from her other proxies
+    streaming: bool  # its request has had tokens, so a resume is no sign that she is there
+
+
+class Renew(PhoneMessage, tag=13):
+    """A proxy is reading this session, which its rider will go on naming by the cell that began it."""
+
+    session: SessionId
+    cell: Count
+
+
+class Measure(PhoneMessage, tag=14):
+    """The primary answers with `Measured`. It needs no seat, and does not disturb the session."""
+
+    serial: Count
+    session: SessionId
+
+
 class Status(PhoneMessage, tag=16):
     """Sent in answer to hello, on every change, and as the heartbeat of a quiet link."""
 
@@ -395,6 +417,12 @@ class Error(PhoneMessage, tag=20):
     message: str
 
 
+class NamingError(Error, tag=20):
+    """One of the operator's rules refuses the request."""
+
+    id: bytes = b""  # as in `NamingRefuse`
+
+
 class OtherModel(Error, tag=20):
     """The cell gives a model that the request's wording does not fit."""
 
@@ -416,6 +444,15 @@ class Posted(PhoneMessage, tag=27):
     version: str
     text: str | None
     tools: str  # a JSON array
+
+
+class Wanted(PhoneMessage, tag=28):
+    """To a proxy that has its rider's seat, each time that another of hers is told to wait for it."""
+
+
+class Measured(PhoneMessage, tag=29):
+    serial: int
+    length: int | None  # of the reply, if it is unfinished and this cell is sure to have all of it
 
 
 class File(Struct, array_like=True, frozen=True):
@@ -452,16 +489,20 @@ class Kept(PhoneMessage, tag=26):
 
 
 MISSING_TEXT = "missing_text"  # an error's code, after which the same request may be sent with less left out
+REPLACED = "replaced"  # an error's code
 OTHER_MODEL = "other_model"  # an error's code
 ERASED_SINCE = "erased"  # an error's code, for `Circle.erasures`
 ERASED = "an operator has erased this phone's sessions"  # the message of an "unknown_session" in mid-reply
+SEAT_IN_USE = "another request of this rider has her seat, through another gateway"  # a refusal's reason
 IN_DOUBT = "a server that may hold more of this reply is away; wait, or make a new request"
 # A wait's reason, after which a request that was only repeated may start over.
 LONG_SILENT = "the reply's cell does not answer, and has not served it for longer than replies are kept"
 
-FromPhone = Hello | Find | Ask | Compose | Resume | Draft | Alive | Leave | Enquire | Look
+FromProxy = Proxy | Renew | Measure
+ToProxy = Wanted | Measured
+FromPhone = Hello | Find | Ask | Compose | Resume | Draft | Alive | Leave | Enquire | Look | FromProxy
 Answer = Admit | Ack | Wait | Refuse | Error
-ToPhone = Status | Prefixes | Answer | Kept | Posted
+ToPhone = Status | Prefixes | Answer | Kept | Posted | ToProxy
 
 # A server that closes a link because dialling again cannot help starts its reason with this.
 DENIED = "denied: "
@@ -476,7 +517,9 @@ class ToPhoneDecoder:
     """Decodes what a server sends, with its admissions, acks and refusals in these forms."""
 
     def __init__(self, admit: type[Admit], ack: type[Ack], refuse: type[Refuse]) -> None:
-        self._decode = msgspec.msgpack.Decoder(Status | Prefixes | admit | ack | refuse | Error | Kept | Posted).decode
+        messages = Status | Prefixes | admit | ack | refuse | Error | Kept | Posted | ToProxy
+        self._decode = msgspec.msgpack.Decoder(messages).decode
+        self._names = refuse is NamingRefuse
 
     def decode(self, data: bytes) -> ToPhone:
         message: ToPhone = self._decode(data)
@@ -485,6 +528,8 @@ class ToPhoneDecoder:
             return doubted if doubted.term else msgspec.msgpack.decode(data, type=Wait)
         if isinstance(message, Error) and message.code == OTHER_MODEL:
             return msgspec.msgpack.decode(data, type=OtherModel)
+        if self._names and isinstance(message, Error) and message.code in FINAL_CODES:
+            return msgspec.msgpack.decode(data, type=NamingError)
         return message
 
 

@@ -4,12 +4,17 @@ from draftcell.engine.seating.admission import Refusal
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import PHONE_TRIP_S
 from draftcell.engine.seating.desk import Desk
+from draftcell.engine.seating.proxies import CONTINUED_ELSEWHERE, SEAT_WAIT_S
 from draftcell.engine.seating.seat import Seat
 from draftcell.protocol.limits import TOO_OFTEN
 from draftcell.protocol.phone import (
+    REPLACED,
+    SEAT_IN_USE,
+    Error,
     NamingRefuse,
     Refuse,
     Wait,
+    Wanted,
 )
 from draftcell.sessions.session import Session
 
@@ -33,6 +38,16 @@ class Answers:
         else:
             self._scheduler.meter.asks.queued(connection.phone, now + refusal[0])
         self._send(connection, self.put_off(connection, ticket, refusal, now))
+
+    def wait_for_seat(self, connection: PhoneConnection, ticket: int, holder: PhoneConnection, now: float) -> None:
+        """She is waiting for a request of her own, and not for the cell, so that raises no alert."""
+        connection.account.refused(SEAT_WAIT_S, now)
+        self._scheduler.meter.asks.left(connection.phone, connection)
+        self._send(connection, self.put_off(connection, ticket, (SEAT_WAIT_S, SEAT_IN_USE), now))
+        self._send(holder, Wanted())
+
+    def end_stream(self, connection: PhoneConnection, ticket: int) -> None:
+        self._send(connection, Error(ticket, REPLACED, CONTINUED_ELSEWHERE))
 
     def put_off(self, connection: PhoneConnection, ticket: int, refusal: Refusal, now: float) -> Wait | Refuse:
         if self._requests.hold(connection, now + refusal[0], now):

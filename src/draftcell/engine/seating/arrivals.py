@@ -2,15 +2,16 @@
 
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from draftcell.engine.seating.answers import MAYBE_LATE, Answers
+from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.desk import Clerk, Desk
 from draftcell.engine.seating.migration import Migration
 from draftcell.engine.seating.trail import Fate
 from draftcell.engine.seating.usher import Usher
 from draftcell.protocol.peer import Behind, Departure, Fetched, Piece
-from draftcell.protocol.phone import (
-    Wait,
-)
+from draftcell.protocol.phone import FromProxy, Measure, Measured, Proxy, Resume, Wait, encode
 from draftcell.replication.catch_up import Adopted
 from draftcell.sessions.table import session_of
 
@@ -29,6 +30,35 @@ class Arrivals(Clerk):
         self._answers = answers
         self._usher = usher
         self._resuming = resuming
+
+    def resume(self, connection: PhoneConnection, resume: Resume, now: float) -> None:
+        """A phone names the cell that last served its reply. A proxy knows only the one that began it.
+
+        That cell may be down. But a copy that this cell once took is the latest, or leads there as well as any other.
+        """
+        proxy, ours = self._desk.proxies.of(connection), self._composer.owned(connection.phone, resume.session)
+        moved = self._migrations.origin(resume) is not None
+        if proxy is not None and ours is not None:
+            if proxy.streaming and ours.left and not moved:
+                self._answers.end_stream(connection, resume.ticket)
+                return
+            if ours.moves and not proxy.streaming:
+                resume, moved = replace(resume, from_cell=None), False
+        if not self._migrations.fetch(Migration(connection, resume), now):
+            self._resuming.resume(connection, resume, now, gone_there=moved)
+
+    def heard_proxy(self, connection: PhoneConnection, message: FromProxy, size: int, now: float) -> None:
+        if isinstance(message, Proxy):
+            self._desk.proxies.heard(connection, message)
+            return
+        if not self._desk.ready or connection.account.request(size, now):
+            return
+        ours = self._composer.owned(connection.phone, message.session)
+        if isinstance(message, Measure):
+            sure = ours is not None and not (ours.finish or ours.left) and self._doubt.whole(ours)
+            connection.send(encode(Measured(message.serial, len(ours.tokens) if ours and sure else None)))
+        elif ours is not None and ours.moves and not ours.left:
+            self._migrations.renew(connection.phone, ours.id, message.cell)
 
     def fetched(self, migration: Migration, answer: Fetched, now: float) -> None:
         """Only what the rider's old cell saved is taken, never the phone's word."""
@@ -125,10 +155,15 @@ class Arrivals(Clerk):
                 self._scheduler.start(seat, now, 0.0)
 
     def moved_away(self, phone: str, session_id: bytes, now: float) -> None:
-        """Another cell is about to go on with the reply. A phone that is still here keeps its seat, and resumes."""
+        """Another cell is about to go on with the reply. A phone that is still here keeps its seat, and resumes.
+
+        A proxy would resume though its rider has gone, and so pull the reply back from her.
+        """
         self._migrations.call_off(phone, session_id)
         seat = self._seats.by_phone.get(phone)
         if seat is not None and seat.connection is not None and seat.session and seat.session.id == session_id:
-            if not seat.session.finish:
+            if not seat.session.finish and self._desk.proxies.of(seat.connection) is not None:
+                self._answers.end_stream(seat.connection, seat.ticket)
+            elif not seat.session.finish:
                 self._answers.dismiss(seat, OTHER_CELL)
             self._usher.vacate(seat, now)

@@ -13,7 +13,7 @@ from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.models.notices import Notice
 from draftcell.models.text import Text, reply_text
 from draftcell.protocol.limits import MAX_PROMPT_BYTES, MAX_QUOTES
-from draftcell.protocol.marks import MARKED, MAX_MARKS, cell_of
+from draftcell.protocol.marks import MARKED, MAX_MARKS, ONLY_SAVED, cell_of
 from draftcell.protocol.phone import (
     ERASED_SINCE,
     MISSING_TEXT,
@@ -54,6 +54,10 @@ class UnknownNoticeError(MissingTextError):
 
 
 class BadMarksError(MissingTextError):
+    code = "bad_request"
+
+
+class UnknownKeyError(MissingTextError):
     code = "bad_request"
 
 
@@ -103,6 +107,8 @@ class Composer:
         asked = self._unerased(phone, ask.request)
         if asked.key is not None and (first := self._first_with(asked.key, phone, charge)) is not None:
             return first.head.request
+        if asked.key is not None and asked.prompt == ONLY_SAVED:
+            raise UnknownKeyError("no saved request has that key")
         stored = dict(self._named().blocks) if isinstance(ask, Compose) else {}
         given = self._blocks(phone, ask, stored, charge) if isinstance(ask, Compose) else ask.request.blocks
         *prefix, prompt = self._noticed([stored.get(block, block) for block in given], charge)

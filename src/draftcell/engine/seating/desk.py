@@ -9,6 +9,7 @@ from draftcell.engine.seating.capacity import Capacity
 from draftcell.engine.seating.composer import Composer
 from draftcell.engine.seating.contests import Contests
 from draftcell.engine.seating.migration import Migrations
+from draftcell.engine.seating.proxies import Proxies
 from draftcell.engine.seating.starts import Starts
 from draftcell.rules.rulebook import Rulebook
 
@@ -41,6 +42,7 @@ class Desk:
         composer.find_notice, composer.renew_notice = self.board.find, self.board.renew
         self.board.remind = migrations.remind
         self.contests = Contests()
+        self.proxies = Proxies()
         self.admission = Admission(capacity, scheduler.seats.by_phone, scheduler.meter.asks, lambda: guard.load > 1)
 
     @property

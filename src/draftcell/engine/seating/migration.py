@@ -172,6 +172,16 @@ class Migrations:
         """That cell's notice is in use here. Its answer settles nothing."""
         self._send(Fetch(cell, notice, self.cell, OPERATOR, next(self._numbers)))
 
+    def renew(self, phone: str, session: bytes, cell: int) -> None:
+        """That reply is in use here, so the departures that lead from that cell to this one must not expire."""
+        if cell != self.cell:
+            self._send(Fetch(cell, session, self.cell, phone, renews=True))
+
+    def pass_on(self, renewal: Fetch, left: Departure) -> None:
+        """Each further departure has more moves, so `had` bounds its hops even if a restored disk makes a circle."""
+        if left.cell != renewal.for_cell:
+            self._send(replace(renewal, cell=left.cell, had=left.moves + 1, asker=""))
+
     def call_off(self, phone: str, session: bytes) -> None:
         """Another cell is about to go on with the reply, so an answer that is on its way here is out of date."""
         for migration in self._migrations.values():

@@ -14,7 +14,7 @@ from draftcell.engine.seating.contests import PHONE_TRIP_S
 from draftcell.engine.seating.desk import Desk
 from draftcell.engine.seating.door import limit_of
 from draftcell.engine.seating.kept_seats import KeptSeats
-from draftcell.engine.seating.migration import Migration, Migrations
+from draftcell.engine.seating.migration import Migrations
 from draftcell.engine.seating.resuming import Resuming
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.engine.seating.uploads import LongRequests
@@ -27,6 +27,7 @@ from draftcell.protocol.phone import (
     Draft,
     Error,
     FromPhone,
+    FromProxy,
     Leave,
     Look,
     Resume,
@@ -103,6 +104,8 @@ class SessionManager:
             if self.open and not connection.account.request(size, now) and not self.board.doubted:
                 connection.send(posted := self.board.posted(message.text))
                 connection.account.charge(len(posted) * READ_BYTE_S, now)
+        elif isinstance(message, FromProxy):
+            self._arrivals.heard_proxy(connection, message, size, now)
         elif isinstance(message, Leave):
             self._withdraw(connection)
             self._scheduler.meter.asks.left(connection.phone, connection)
@@ -124,6 +127,7 @@ class SessionManager:
     def departed(self, connection: PhoneConnection, now: float) -> None:
         self._withdraw(connection)
         self._desk.contests.forget(connection)
+        self._desk.proxies.forget(connection)
         self._scheduler.meter.asks.left(connection.phone, connection)
         self._scheduler.scribe.gone(connection, "disconnected", now)
         seat = self._seats.by_phone.get(connection.phone)
@@ -260,7 +264,6 @@ class SessionManager:
         seat = self._seats.by_phone.get(connection.phone)
         if isinstance(message, Resume) or (seat and seat.has_answered(message)):
             self._requests.owe(connection, message, now)
-        moved = isinstance(message, Resume) and self.migrations.origin(message) is not None
         # Any request that is not owed a reply is the app's question, so it must fit the model that is given now.
         asks = isinstance(message, Ask) or message.repeats_an_ask(self.migrations.cell)
         has_model = not asks and isinstance(message, Resume) and message.position > 0
@@ -275,8 +278,8 @@ class SessionManager:
             self._scheduler.outbox.send(connection, self._engines.describe(engine, message.ticket))
         elif isinstance(message, Ask):
             self._asking.ask(connection, message, now)
-        elif not self.migrations.fetch(Migration(connection, message), now):
-            self._resuming.resume(connection, message, now, gone_there=moved)
+        else:
+            self._arrivals.resume(connection, message, now)
 
     def _withdraw(self, connection: PhoneConnection) -> None:
         self._long_requests.withdraw(connection)

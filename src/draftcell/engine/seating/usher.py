@@ -9,10 +9,12 @@ from draftcell.engine.seating.answers import Answers
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import PHONE_TRIP_S
 from draftcell.engine.seating.desk import Clerk, Desk
+from draftcell.engine.seating.proxies import Claim
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.protocol.engines import EngineProfile
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
 from draftcell.protocol.phone import (
+    REPLACED,
     Error,
     Request,
     Resume,
@@ -74,10 +76,19 @@ class Usher(Clerk):
         return wait_s > 0
 
     def contested(self, connection: PhoneConnection, ticket: int, session: Session | None, now: float) -> bool:
-        """True if the request may be older than the one in the seat. The link has then been told to ask again."""
+        """True if the request must give way to the one in the seat, or may be older. The link has then been told."""
         seat = self._seats.by_phone.get(connection.phone)
         holder = seat and self._holder(seat, connection)
-        if not seat or not holder or self._contests.wins(connection, ticket, seat, holder):
+        if not seat or not holder:
+            return False
+        claim = self._desk.proxies.claim(connection, holder, same_reply=session is seat.session)
+        if claim is Claim.WAIT:
+            self._answers.wait_for_seat(connection, ticket, holder, now)
+            return True
+        if claim is Claim.GIVE_UP:
+            self._answers.end_stream(connection, ticket)
+            return True
+        if self._contests.wins(connection, ticket, seat, holder):
             return False
         self._answers.ask_again(seat, connection, ticket, session, OTHER_LINK)
         connection.account.refused(PHONE_TRIP_S, now)  # each answer sets off another request, perhaps on several links
@@ -96,7 +107,9 @@ class Usher(Clerk):
         if seat.owed_elsewhere(connection):
             seat.retaken_at = now
         if holder is not None and seat.session is not session:
-            self._send(holder, Error(seat.ticket, "replaced", "another session has taken this phone's seat"))
+            self._send(holder, Error(seat.ticket, REPLACED, "another session has taken this phone's seat"))
+        elif holder is not None and self._desk.proxies.claim(connection, holder, same_reply=True) is Claim.TAKE_OVER:
+            self._answers.end_stream(holder, seat.ticket)
         elif holder is not None:
             self._answers.dismiss(seat, OTHER_LINK)
             connection.account.refused(PHONE_TRIP_S, now)  # or two live apps would pass the seat to and fro at once

@@ -13,12 +13,23 @@ from draftcell.gateway.responses.body import ResponseBody
 from draftcell.gateway.responses.bookmark import PREFIX
 from draftcell.gateway.responses.items import Turn
 from draftcell.gateway.responses.memory import Conversation
+from draftcell.gateway.responses.parts import Part
 from draftcell.models.replies import Delta
 
 ECHOED = (
     *("instructions", "previous_response_id", "max_output_tokens", "temperature", "top_p", "text"),
     *("tool_choice", "parallel_tool_calls", "store", "metadata", "reasoning"),
 )
+# The API's schema requires these of every response. A gateway that lacks the request gives them as unset.
+UNKNOWN_ECHO: Json = {
+    "instructions": None,
+    "metadata": None,
+    "temperature": None,
+    "top_p": None,
+    "tools": [],
+    "tool_choice": "auto",
+    "parallel_tool_calls": True,
+}
 
 Step = tuple[str, Json]  # an event's type after "response.", and its fields
 
@@ -33,18 +44,27 @@ class Response(Answer):
     """Its output is any reasoning, a message, then an item for each call. Only the last item is ever open."""
 
     def __init__(
-        self, echo: Json, history: list[Turn], conversation: Conversation, source: Source, starting_after: int = -1
+        self,
+        echo: Json,
+        history: list[Turn],
+        conversation: Conversation,
+        source: Source,
+        starting_after: int = -1,
+        stored_to: float = -1,
     ) -> None:
+        """One that is read again is stored already, as far as the event `stored_to`."""
         super().__init__(source)
         self._reading = source.first
         self._echo = echo
         self._history = history
         self._conversation = conversation if conversation.stored else None
         self._starting_after = starting_after
+        self._stored_to = stored_to
         self._output: list[Json] = []
         self._open: Delta | None = None  # the first piece of the open item
         self._open_text = io.StringIO()
         self._number = -1  # of the last event
+        self._last_made = -1  # likewise, of those that follow from the tokens
         self._head: Json = echo | {
             "id": source.bookmark.id if source.bookmark else f"{PREFIX}{token_hex(12)}",
             "object": "response",
@@ -77,6 +97,7 @@ class Response(Answer):
             self._number += 1
             if self._number > self._starting_after:
                 events += self._event(f"response.{kind}", fields)
+        self._last_made = self._number
         return events
 
     def failure(self, error: ApiError) -> bytes:
@@ -94,17 +115,16 @@ class Response(Answer):
         return self._event(kind, fields)
 
     def keep(self) -> None:
-        """A call that was broken off is left out, since no prompt could show it.
-
-        Of a rider's response that broke off, only the opening is kept. Another gateway may finish it, and a later turn
-        here would then go on from a part of it.
-        """
+        """A call that was broken off is left out, since no prompt could show it."""
+        reply, streamed, part = self._reading.reply, self._source.streamed, None
+        if streamed is not None:
+            streamed.note(reply.saved, self._last_made)
         if self._conversation is None:
             return
-        if self._source.bookmark is not None and self._head["status"] in ("in_progress", "failed"):
-            self._conversation.keep_opening(self._source.bookmark.id, self._echo, self._history)
-            self._conversation = None
-            return
+        if streamed is not None and self._head["status"] in ("in_progress", "failed"):
+            if self._last_made < self._stored_to:
+                return
+            part = Part(streamed.phone, reply, self._last_made, stopped=self._head["status"] == "in_progress")
         items = self._output[:-1] if self._open else self._output
         if self._open and self._open.call is None:
             items.append(
@@ -112,7 +132,8 @@ class Response(Answer):
             )
         status = "cancelled" if self._head["status"] == "in_progress" else self._head["status"]
         response = self._head | {"status": status, "output": items}
-        self._conversation.keep(str(self._head["id"]), response, self._history, msgspec.convert(items, list[Turn]))
+        output = msgspec.convert(items, list[Turn])
+        self._conversation.keep(str(self._head["id"]), response, self._history, output, part)
         self._conversation = None
 
     def _event(self, kind: str, fields: Json) -> bytes:

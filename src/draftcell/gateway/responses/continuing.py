@@ -4,7 +4,9 @@ The events follow from the saved tokens alone, read one at a time, so every gate
 resumes its session or fails. It has no prompt, so it cannot ask anew.
 """
 
-from collections.abc import AsyncIterator
+import asyncio
+from collections.abc import AsyncIterator, Iterator
+from contextlib import contextmanager
 from http import HTTPStatus
 from typing import NamedTuple, Self
 
@@ -17,10 +19,13 @@ from draftcell.gateway.answers import ReplyReading, Source
 from draftcell.gateway.bodies import Body, StreamOptions
 from draftcell.gateway.errors import ApiError, bad_field
 from draftcell.gateway.metrics import MeteredRequest
-from draftcell.gateway.responses.answer import Response
+from draftcell.gateway.responses.answer import UNKNOWN_ECHO, Response
 from draftcell.gateway.responses.bookmark import Bookmark
-from draftcell.gateway.responses.memory import IN_PATH, Conversation
+from draftcell.gateway.responses.memory import IN_PATH, Conversation, Opening
+from draftcell.gateway.responses.streamed import Streamed
 from draftcell.gateway.stations import CellModel
+
+RENEW_EVERY_S = 3.0
 
 
 class ContinueQuery(msgspec.Struct):
@@ -50,15 +55,18 @@ class Continuation(NamedTuple):
         return next(fitting, None)
 
     async def resume(
-        self, client: Client, model: CellModel, conversation: Conversation, call: MeteredRequest
+        self, client: Client, model: CellModel, conversation: Conversation, streamed: Streamed, call: MeteredRequest
     ) -> Response:
         """The response, once the cell has admitted its session. The caller must cancel the reply in `call`.
 
-        Only the gateway at which it broke off knows its request. That one echoes it, and stores the whole response.
+        Only the gateway at which it began knows its request. That one echoes it, and stores the whole response.
         """
         bookmark = self.bookmark
         opening = await conversation.opening(bookmark.id)
-        call.replies.append(reply := client.resume(Saved(bookmark.session, bookmark.cell)))
+        saved = Saved(bookmark.session, bookmark.cell)
+        if (shown := streamed.all_shown(bookmark.session, self.query.starting_after)) is not None:
+            saved = saved._replace(length=shown.length, text_hash=shown.text_hash, key=shown.key)
+        call.replies.append(reply := client.resume(saved, all_shown=shown is not None))
         try:
             await reply.admission()
         except RequestError as error:
@@ -70,9 +78,26 @@ class Continuation(NamedTuple):
         options = StreamOptions(include_obfuscation=self.query.include_obfuscation)
         body = Body(include_reasoning=bookmark.include_reasoning, stream_options=options)
         reading = ReplyReading(reply, bookmark.chat(model.text), repeatable=True)
-        source = Source(reading, _no_others(), body, model.name, bookmark.prompt_tokens, call.began, bookmark)
-        echo, history = (opening.echo, opening.history) if opening else ({}, [])
-        return Response(echo, history, conversation, source, self.query.starting_after)
+        source = Source(reading, _no_others(), body, model.name, bookmark.prompt_tokens, call.began, bookmark, streamed)
+        echo, history, reached = opening or Opening(UNKNOWN_ECHO, [], -1)
+        return Response(echo, history, conversation, source, self.query.starting_after, reached)
+
+    @contextmanager
+    def renewing(self, client: Client) -> Iterator[None]:
+        """The id names the first cell for good. That cell's pointer to the reply must last as long as the reply."""
+        saved = Saved(self.bookmark.session, self.bookmark.cell)
+
+        async def keep_renewing() -> None:
+            while True:
+                client.renew(saved)
+                await asyncio.sleep(RENEW_EVERY_S)
+
+        renewals = asyncio.create_task(keep_renewing())
+        try:
+            yield
+        finally:
+            renewals.cancel()
+            client.renew(saved)
 
 
 async def _no_others() -> AsyncIterator[ReplyReading]:

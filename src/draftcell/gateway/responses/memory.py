@@ -16,6 +16,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from hashlib import sha256
 from http import HTTPStatus
+from math import inf
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -28,6 +29,7 @@ from draftcell.client import Client, ClientError, DeniedError, Reply
 from draftcell.client.api import NOTHING_KEPT
 from draftcell.gateway.errors import ApiError, from_client
 from draftcell.gateway.responses.items import Turn
+from draftcell.gateway.responses.parts import Part
 from draftcell.protocol.phone import REVOKED, Kept, Mark
 
 KEPT_S = 900.0  # or less, if the cell keeps a reply for less
@@ -48,17 +50,18 @@ class EntryOrigin(NamedTuple):
     marks: tuple[Mark, ...]  # of its user, if it had one
 
 
-# An id names the turns that it stands for, and perhaps a response too. Or it names one that broke off, and may go on.
-TURNS, RESPONSE, OPENING = "t", "r", "o"
+# An id names the turns that it stands for, and perhaps a response too.
+TURNS, RESPONSE = "t", "r"
 
 _turns = msgspec.json.Decoder(list[Turn])
 
 
-class Opening(msgspec.Struct):
-    """What a response began from."""
+class Opening(NamedTuple):
+    """What a stored response began from."""
 
     echo: dict[str, object]
     history: list[Turn]
+    reached: float  # the number of its last event, if it is only a part
 
 
 class SealedError(Exception):
@@ -71,6 +74,7 @@ class MemoryEntry(NamedTuple):
     origins: frozenset[EntryOrigin]
     caller: str = ""
     owned: tuple[str, ...] = ()  # the keys of other entries that are deleted with it
+    part: Part | None = None  # if it is of a rider's response that broke off
 
     @property
     def phones(self) -> set[Client]:
@@ -135,10 +139,13 @@ class ResponseMemory:
         for key in list(self._keys_of.get(phone, ())):
             self._forget(key)
 
-    async def keep_forgetting(self, holding_text: Callable[[], Iterable[Client]]) -> None:
+    async def keep_forgetting(
+        self, holding_text: Callable[[], Iterable[Client]], absent: Callable[[], set[Client]] = set
+    ) -> None:
         """The phones forget too, as they ask. While the cell is out of reach, its last answer counts.
 
         Marks have no order, so one says nothing of an entry that was made after it was asked for.
+        No link is dialled for a rider who is `absent`. Her phone drops its key instead, and asks if she returns.
         """
         answers: dict[Client, Kept] = {}
         while True:
@@ -148,6 +155,9 @@ class ResponseMemory:
             phones = {origin.phone for origin in origins}.union(holding_text())
             answers = {phone: replace(kept, marks={}) for phone, kept in answers.items() if phone in phones}
             answers = {phone: kept for phone, kept in answers.items() if kept != NOTHING_KEPT}
+            for phone in phones & absent():
+                phone.drop_text()
+                phones.remove(phone)
             with suppress(ClientError, TimeoutError):
                 async with asyncio.timeout(ANSWER_WITHIN_S):
                     await _enquire(phones, origins, answers, ENQUIRY_GAP_S)
@@ -180,6 +190,7 @@ class Conversation:
         self._memory = memory
         self._recalled: dict[tuple[str, str], MemoryEntry] = {}
         self._answers: dict[Client, Kept] = {}
+        self._takes_any_part = False
 
     @property
     def phones(self) -> set[Client]:
@@ -200,23 +211,24 @@ class Conversation:
         return await self._confirmed(RESPONSE, key)
 
     async def opening(self, key: str) -> Opening | None:
-        """Of a response that broke off here, if it is still held. Only the cell can say that a response is gone."""
+        """For a response that is read again, if it is held. Only the cell can say that a response is gone."""
+        self._takes_any_part = True
         try:
-            return msgspec.json.decode(await self._confirmed(OPENING, key), type=Opening)
+            response = msgspec.json.decode(await self._confirmed(RESPONSE, key))
+            turns = _turns.decode(self._unsealed(TURNS, key, IN_PATH))
         except ApiError as error:
             if error.status != HTTPStatus.NOT_FOUND:
                 raise
-        self._recalled.clear()
-        self._keys.clear()
-        return None
-
-    def keep_opening(self, key: str, echo: dict[str, object], history: list[Turn]) -> None:
-        self._seal(self._caller + OPENING + key, Opening(echo, history))
+            self._recalled.clear()
+            self._keys.clear()
+            return None
+        part = self._recalled[key, IN_PATH].part
+        echo = {name: value for name, value in response.items() if name != "usage"}
+        return Opening(echo, turns[: len(turns) - len(response["output"])], inf if part is None else part.last_event)
 
     def delete(self, key: str) -> None:
         """A stored response and its items. Later responses keep their own copies of its text."""
-        deleted = [self._memory.delete(self._caller + kind + key) for kind in (RESPONSE, OPENING)]
-        if not any(deleted):
+        if not self._memory.delete(self._caller + RESPONSE + key):
             raise _not_held(key, IN_PATH)
 
     async def _confirmed(self, kind: str, key: str) -> bytes:
@@ -264,13 +276,24 @@ class Conversation:
         """No `ClientError` gets out, since the pool would blame the phone that is asking."""
         try:
             await _enquire(phones, self._keys, self._answers)
+            if phones and not self._takes_any_part:
+                await self._check_parts()
         except ClientError as error:
             raise from_client(error) from error
         for asked, entry in self._recalled.items():
             if not entry.lives(self._answers) or self._cipher(entry.origins) is None:
                 raise _not_held(*asked)
 
-    def keep(self, key: str, response: object, history: list[Turn], output: list[Turn]) -> None:
+    async def _check_parts(self) -> None:
+        """A later turn must not go on from a part of a response that its rider has read more of elsewhere."""
+        parts = {entry.part: asked for asked, entry in self._recalled.items() if entry.part is not None}
+        for part, asked in parts.items():
+            if not await part.is_all():
+                raise _not_held(*asked)
+
+    def keep(
+        self, key: str, response: object, history: list[Turn], output: list[Turn], part: Part | None = None
+    ) -> None:
         """A response, the conversation that it ends, and each of its items.
 
         The response goes in last, so it outlasts the others, and can delete them for as long as they are held.
@@ -278,15 +301,15 @@ class Conversation:
         named = {key: history + output} | {turn.id: [turn] for turn in output}
         owned = {self._caller + TURNS + name: turns for name, turns in named.items()}
         for name, turns in owned.items():
-            self._seal(name, turns)
-        self._seal(self._caller + RESPONSE + key, response, tuple(owned))
+            self._seal(name, turns, part)
+        self._seal(self._caller + RESPONSE + key, response, part, tuple(owned))
 
-    def _seal(self, key: str, value: object, owned: tuple[str, ...] = ()) -> None:
+    def _seal(self, key: str, value: object, part: Part | None, owned: tuple[str, ...] = ()) -> None:
         """A phone's key is lacking only if the rider was erased as the reply began."""
         origins, nonce = frozenset(self._keys), os.urandom(NONCE_BYTES)
         if (cipher := self._cipher(origins)) is not None:
             sealed = nonce + cipher.encrypt(nonce, msgspec.json.encode(value), None)
-            self._memory.keep(key, MemoryEntry(sealed, time.monotonic(), origins, self._caller, owned))
+            self._memory.keep(key, MemoryEntry(sealed, time.monotonic(), origins, self._caller, owned, part))
 
 
 async def _enquire(

@@ -1,0 +1,50 @@
+"""Phones that stand in for a rider, as a station's gateway has one for each.
+
+Other phones prove that their rider is there by answering. A proxy answers long after its own connection to her has
+died, and she may have one at each gateway. So it says whether its request is a new connection's, or goes on with an old
+stream. Of two that want the same reply, the latest connection has it. Two that want different replies take turns.
+"""
+
+from enum import Enum, auto
+
+from draftcell.engine.seating.connections import PhoneConnection
+from draftcell.protocol.phone import Proxy
+
+CONTINUED_ELSEWHERE = "its rider has continued this reply through another connection"
+SEAT_WAIT_S = 0.5
+
+
+class Claim(Enum):
+    """What becomes of a request for a seat that another link is using."""
+
+    CONTEST = auto()  # as between any two links of a phone
+    TAKE_OVER = auto()  # the holder's stream ends, once this link has shown that it is current
+    GIVE_UP = auto()
+    WAIT = auto()
+
+
+def claim_of(asker: Proxy | None, holder: Proxy | None, same_reply: bool) -> Claim:
+    if asker is None or holder is None or asker.number == holder.number:
+        return Claim.CONTEST
+    if not same_reply:
+        return Claim.WAIT
+    return Claim.GIVE_UP if asker.streaming else Claim.TAKE_OVER
+
+
+class Proxies:
+    """Owns what each proxy's link last said of itself."""
+
+    def __init__(self) -> None:
+        self._said: dict[PhoneConnection, Proxy] = {}
+
+    def heard(self, connection: PhoneConnection, proxy: Proxy) -> None:
+        self._said[connection] = proxy
+
+    def forget(self, connection: PhoneConnection) -> None:
+        self._said.pop(connection, None)
+
+    def of(self, connection: PhoneConnection) -> Proxy | None:
+        return self._said.get(connection)
+
+    def claim(self, asker: PhoneConnection, holder: PhoneConnection, same_reply: bool) -> Claim:
+        return claim_of(self.of(asker), self.of(holder), same_reply)

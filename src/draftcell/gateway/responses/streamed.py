@@ -1,0 +1,35 @@
+"""What a gateway has streamed to one rider, by which it vouches for her to a cell in doubt."""
+
+from typing import NamedTuple
+
+from draftcell.client import Client
+from draftcell.client.saved import Saved
+
+RESPONSES_KEPT = 16
+
+
+class Sent(NamedTuple):
+    saved: Saved  # with the length and the hash of its tokens, and none of its text
+    last_event: int
+
+
+class Streamed:
+    """Owns a note of each of her latest responses."""
+
+    def __init__(self, phone: Client) -> None:
+        self.phone = phone
+        self._sent: dict[bytes, Sent] = {}
+
+    def note(self, saved: Saved, last_event: int) -> None:
+        self._sent.pop(saved.session, None)
+        self._sent[saved.session] = Sent(saved, last_event)
+        if len(self._sent) > RESPONSES_KEPT:
+            del self._sent[next(iter(self._sent))]
+
+    def all_shown(self, session: bytes, starting_after: int) -> Saved | None:
+        """All that she was shown of that response, if this gateway knows.
+
+        Her own number proves nothing. But if it is past those sent here, another gateway has shown her more.
+        """
+        sent = self._sent.get(session)
+        return sent.saved if sent is not None and starting_after <= sent.last_event else None
