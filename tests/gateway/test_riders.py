@@ -147,10 +147,12 @@ def test_checking_her_next_token_does_not_disturb_her_reply(sdk_for):
 
 
 @pytest.mark.cluster
-def test_a_conversation_goes_on_from_the_whole_response_and_never_from_a_part(sdk_for):
+def test_a_conversation_goes_on_from_the_whole_response_and_never_from_a_part(fleet, sdk_for):
     sdk = sdk_for(SIGNER.token("hal"))
     with sdk.responses.create(**ASK, metadata={"note": "mine"}, stream=True) as stream:
         name = next(iter(stream)).response.id
+    with station_gateway(fleet) as (_, other_sdk_for):
+        assert deltas(other_sdk_for(SIGNER.token("hal")).responses.retrieve(name, stream=True)) == true_text()
     with pytest.raises(openai.BadRequestError, match="does not hold"):
         sdk.responses.create(**ASK, previous_response_id=name)
     *_, last = sdk.responses.retrieve(name, stream=True, starting_after=0)
