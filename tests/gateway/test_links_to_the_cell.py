@@ -18,10 +18,10 @@ from draftcell.net.websocket import listen
 
 @in_loop
 async def test_each_link_trusts_the_authority_that_the_file_has_by_then(tmp_path):
-    async def signs_in(url):
+    async def signs_in(url, patience_s=30):
         phones.stations.servers = {0: [url]}
         async with phones.riders_client("ada") as client:
-            client._patience_s = 30 if url == trusted else 1
+            client._patience_s = patience_s
             with contextlib.suppress(UnavailableError):
                 await client.sign_in()
             return client.primary is not None
@@ -36,12 +36,12 @@ async def test_each_link_trusts_the_authority_that_the_file_has_by_then(tmp_path
             urls[name] = f"wss://127.0.0.1:{listener.sockets[0].getsockname()[1]}"
         file.write_text((tmp_path / "old" / "ca.pem").read_text())
         phones = Phones(ConnectionOptions(server=[urls["old"]], ca=file))
-        assert await signs_in(trusted := urls["old"])
+        assert await signs_in(urls["old"])
         file.write_text("-----BEGIN CERT")
         assert await signs_in(urls["old"])
         file.write_text((tmp_path / "new" / "ca.pem").read_text())
-        assert await signs_in(trusted := urls["new"])
-        assert not await signs_in(urls["old"])
+        assert await signs_in(urls["new"])
+        assert not await signs_in(urls["old"], patience_s=1)
 
 
 @in_loop
