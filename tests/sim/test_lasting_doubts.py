@@ -71,6 +71,19 @@ def test_nor_does_a_server_that_is_no_candidate_and_missed_the_founding(publishe
     assert recovers_without(sim, "s7")
 
 
+def test_the_notice_stops_waiting_for_that_server_once_it_starts():
+    sim = running(1, servers=9, retention_s=RETENTION_S, for_s=0)
+    starts = [sim.faults.inject("wipe", machine) for machine in sim.machines.values()]
+    sim.faults.inject("lose_record")
+    for start in starts[:8]:
+        start()
+    sim.run_until(lambda: sim.record(0) and sim.record(0).lapsed == ("s8",), 3 * RETENTION_S, "the doubt to end")
+    assert told(sim) is None
+    starts[8]()
+    sim.run_for(5)
+    assert told(sim) == "" and not sim.record(0).lapsed
+
+
 @pytest.mark.parametrize("blank", [False, True])
 def test_a_waiting_rider_gets_her_text_from_a_removed_server_that_is_put_back(blank):
     history = Doubted().lose(blank)
