@@ -28,7 +28,6 @@ These known issues have no file here, and are recorded where they were found:
 | [An erasure deleted replies that were asked for after it](erasure-takes-later-replies.md) | fixed, or impossible | the check of the promises, and a tester of the known limits |
 | [A full disk keeps expired text](full-disk-keeps-expired-text.md) | partly fixed | the author of [the start on a full disk](full-disk-cannot-start.md) |
 | [A reply that had waited out a doubt found the cache full](no-cache-after-a-doubt.md) | partly fixed | `chaos`, in seed 60003692 |
-| [A cell in doubt gives riders a notice that was replaced](replaced-notice-in-doubt.md) | partly fixed | a tester of the core |
 | [In a cell in doubt, some replies wait for up to 15 minutes](replies-wait-in-doubt.md) | partly fixed | a tester of the promises |
 | [With a real model, a power cut takes 11 s](slow-start-of-a-real-model.md) | open | a tester of the operator's tools |
 | [An upgrade with 100,000 saved replies takes over 5 s](slow-upgrade-of-a-full-archive.md) | partly fixed | a tester of the operator's tools |
@@ -68,6 +67,13 @@ These known issues have no file here, and are recorded where they were found:
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |
 | [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
+| [A cell in doubt gives riders a notice that was replaced](replaced-notice-in-doubt.md) | fixed, or impossible | a tester of the core |
+| [A restored record store allowed two primaries](two-primaries-after-a-restore.md) | fixed, or impossible | the review of 0.3.0 |
+| [A reply expired while its phone was asking for it](expired-while-asking.md) | partly fixed | testers of the core and of moves |
+| [Servers that an operator gave up can go on serving](given-up-servers-go-on.md) | impossible | reading `recover --without` |
+| [A cell that has not heard of a longer retention expires text by the old one](longer-retention-unheard.md) | impossible | reading the rules of expiry |
+| [vLLM in fp32 on a CPU can pick another token at a near tie](vllm-near-ties.md) | open | the trial of logits at a start |
+| [The notice went on waiting for a server that was back](notice-waits-for-a-server-that-is-back.md) | fixed | a trial of another wait |
 | [The simulator's judge forgot which text had been replaced](judge-forgets-the-replaced-text.md) | fixed | `chaos` |
 | [Four faults in calls to the moderation service](moderation-faults.md) | fixed | testers of the rules and of outside services |
 | [vLLM's short flags got past the refusal of speculative decoding](vllm-flags-got-past-the-refusal.md) | fixed | a tester of the engines |
@@ -140,7 +146,6 @@ These known issues have no file here, and are recorded where they were found:
 | [An admitted reply with no tokens becomes unknown while its phone is asking](admitted-reply-unknown-after-a-long-doubt.md) | fixed | a tester of moves, once |
 | [A server that is gone keeps a cell in doubt, and stops its next recovery](doubt-of-a-server-that-is-gone.md) | fixed | a tester of the core |
 | [A reply that is converted from 0.4.0 can expire a second early](converted-reply-expires-early.md) | fixed | the model of saved state, in seed 8906. 62173ff9 fails it too. |
-| [A reply expired while its phone was asking for it](expired-while-asking.md) | fixed | testers of the core and of moves |
 | [A resume waits for as long as only the way up to the primary is cut](resume-that-is-not-heard.md) | fixed | the author of the clients' fixes, in a run of 40 JavaScript phones under faults. 8abbf692 has it too. |
 | [A recovery loses text that only a forgotten former candidate holds](former-candidate-that-nobody-remembers.md) | fixed | `chaos`, seed 60006102 |
 | [Riders wait over 2 s when two of a pool's four verifiers are lost at once](two-helpers-lost-at-once.md) | fixed | [random fleets](../even-prices.md#random-fleets) |
@@ -453,7 +458,6 @@ These known issues have no file here, and are recorded where they were found:
 | [A test dialled a server before its phone port had opened](test-dialled-before-the-port-opened.md) | fixed | a run of the tests at a load average of 50 |
 | [A second loop skipped text, and chat cut replies short](text-skipped-or-cut-short.md) | fixed | the review of 0.3.0 |
 | [A token function that hung held a reply up for 12 s](token-function-hangs.md) | fixed | reading the code, in the fix of [a-link-with-no-token](a-link-with-no-token.md) |
-| [A restored record store allowed two primaries](two-primaries-after-a-restore.md) | fixed | the review of 0.3.0 |
 | [A relay that was not asked for closed a spare link](unasked-relay-closed-a-spare-link.md) | fixed | a tester of the links to phones |
 | [After an upgrade, a cell that was founded again lost its fresh replies to an older disk or snapshot](unnamed-lines-cover-new-ones.md) | fixed | the tester of operations |
 | [In a mixed fleet, one crash stopped a cell](unsure-for-good-in-a-mixed-fleet.md) | fixed | the tester of the operator's tools |

@@ -85,3 +85,8 @@ A form that loses nothing seems possible, and was not built. The edition that pu
 That needs a lease, a new saved field in every edition, and a new way to raise a mark. It would still miss the second and third rows, a sleeper that restarts, the sessions of the last seconds before the sleep, and any removal during which etcd changed its leader.
 
 Neither was adopted. Losing a saved reply is worse than keeping text, and what stays is no more than if the cell had only slept and never been removed.
+
+## Going by the sleep alone
+
+A primary can often see that it has slept, with no store and no other server. So I tried a rule that needs neither: one that wakes after a whole retention expires all from before its sleep. [A script](forced-choices.py) plants it in the real code.
+It passes the test that is expected to fail. But when the same servers only sleep, and the cell is never removed, it deletes a saved reply that the promises keep, since time in which a cell is not served does not count. These are the two histories above, so it was not adopted.

@@ -37,3 +37,4 @@ A copy of the log, usually up to 4 MB, is kept in memory.
 - So are bytes of a segment that are overwritten during the server's own `pwrite` to it. Its sync is outside that window.
 
 The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.
+There is now no limit of 16 MiB. Each sweep reads the logs back whole, and a change to a segment shows in its time or size. One that is made in the same instant as the server's own write leaves the same time and size as none, so it is found only by the next read or start, and other servers then supply what it cost.

@@ -1,6 +1,6 @@
 # A reply expired while its phone was asking for it
 
-State: fixed
+State: fixed, but for the limits at its end
 
 Found by: testers of the core and of moves, on real processes at 8abbf692
 
@@ -65,3 +65,11 @@ The tests are the two of third servers in `tests/sim/test_asking_keeps.py`, and 
 
 If no server and no store reaches both cells, the reply expires. The old cell receives exactly what it would if the rider had gone home, and must then delete the text.
 Word takes about 15 s by the store, and up to four minutes by a far server or longer behind thousands, so it does not save a reply that had less left. A wait whose cell does not know where the reply went has only the common list.
+
+Until word arrives, the old cell is in the same place as in a whole cut, so no speed of it closes that gap. The bounds of 8 waits a phone and about 8,000 a cell are not forced in that way. They keep one phone or a crowd from filling the log, since each wait is saved with every catch-up. No way to lift them was tried.
+
+## Not expiring without the store
+
+The one rule that needs no word is to count no seconds while the store does not answer. It would cover the whole cut and the slow word of a far server, which both need the store to be out of reach. [A script](forced-choices.py) plants it in the real code.
+The reply is then kept for a rider who asks beyond the cut. It is also kept, and served, for one who has gone home, for as long as the outage lasts. That breaks the promise of deletion at every outage of etcd, so it was not adopted.
+Both histories are in `tests/sim/test_forced_choices.py`, where the first is expected to fail.

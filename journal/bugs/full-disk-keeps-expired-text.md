@@ -111,6 +111,14 @@ Deleting the file loses a saved token in the second history, and keeping it keep
 
 **A folder from before 0.5.0** that is full at its upgrade has no spare room either, and its text is in SQLite. Each page in SQLite's own log has a checksum that covers all before it. In a trial, zeros over the third of twenty rows lost that row and the 17 after it.
 The checksums could be written anew, but a crash half way would lose the same rows. Only a reader of our own for SQLite's files could do without them. That was not built for a format that two releases have replaced, so this case is not shown to be impossible.
+[A second trial](full-disk-keeps-expired-text.py) wrote zeros over one prompt at a time in a released folder of 0.4.0, which has 15 replies, and then converted it.
+
+| Where the zeros go | Other replies that lost tokens |
+| --- | --- |
+| In the files as they lie | 2 to 14, for every one of the 15 prompts |
+| After SQLite's log had been moved into its main file, which needed 96 KiB that a full disk lacks | None for the 12 finished replies, and both others for each of the 3 running ones |
+
+So a reader of our own would not be enough. That format has one checksum for a whole write, and the replies that run together share their writes. Rewriting an entry in place can span several sectors, so a power cut could lose all of it.
 Such a folder has all of its cells in the same files, so one stopped cell keeps them.
 
 In both cases the server serves nothing that is erased, and makes `erase` fail. The promises [assume](../../docs/promises.md#what-is-assumed) that the operator makes room.

@@ -40,3 +40,8 @@ Syncing `last-write` with each commit would double the syncs. So after a power c
 find the latter, which is why a restarted disk must not vouch for a cell.
 
 The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.
+
+## Why the rest cannot be reported
+
+Take a folder that was rolled back to some moment, and one whose server lost power at that moment. Or take a log that has lost its last writes while `last-write` was still unsynced, and one whose power failed before those writes. Each pair has the same bytes, and the second of each is no fault of the disk.
+Syncing the note would part the second pair only until both files lost the same write. So no restarted server vouches for its copy, and the others fill it in. Tokens go only if every disk that had them is hit.

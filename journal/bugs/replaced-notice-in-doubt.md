@@ -1,6 +1,6 @@
 # A cell in doubt gives riders a notice that was replaced
 
-State: partly fixed
+State: fixed, or impossible
 
 Found by: a tester of the core, at 8abbf692
 
@@ -49,7 +49,7 @@ One case is left, with [a server that every list has forgotten](former-candidate
 
 Every byte in reach is the same, and no phone names a notice that it has not seen. The old notice is wrong in the first, and must be given in the second.
 
-A wait would apply to every cell, after any power cut, while any server of the fleet was dead. With five of 270 always dead it would never end, so no notice would outlast a power cut, which breaks the promise that it is saved.
+A wait would apply to every cell, after any power cut, while any server of the fleet was dead. [That was tried](#a-wait-for-the-whole-fleet).
 
 ## The test
 
@@ -62,9 +62,17 @@ Every cell in doubt now keeps the missing server's latest notice, as `test_a_fir
 Counting any damaged disk as an emptied one was tried and undone, since each torn write then held the notice back with no end.
 But the folder already tells a torn last write from the loss of synced ones. So a copy saved that it was *spoilt*, until the second fix made that needless.
 
-## Left to try
+## A wait for the whole fleet
 
-A review found that the argument does not cover all that is left. A wait would be right in both histories, and would lose no notice. The second fix accepts the same wait for a candidate, and publishing or `recover --without` would end it.
-So this is a choice of cost. Build and measure it, at least for a fleet of nine to twenty, where a dead server is rare.
+A review saw that a wait gives no wrong notice in either history, and loses none. So I built it, in [a script](forced-choices.py) that plants it in the real code. Every recovery supposes a later notice, until each server that its record does not name has said that it has no copy.
 
-Time ran out before that was built.
+| In a simulated fleet of twelve | As it is | With the wait |
+| --- | --- | --- |
+| The forgotten server has the later notice, and is off | The earlier notice | Riders wait, as they should |
+| A power cut, and all return | The notice, within 5 s | The same, once [another bug](notice-waits-for-a-server-that-is-back.md) was fixed |
+| A power cut, and one server that never held the cell stays off | The notice | **No notice a minute later** |
+
+The last row holds for every station of the fleet, since none can tell that server from the forgotten one. Every request that uses the notice waits with it, until the operator acts. In a fleet of 270, each cell would also dial 262 servers while its riders resume.
+So the wait trades a wrong notice after two edits and a restore of everything for refusing riders everywhere after an ordinary fault. It was not adopted.
+
+A folder could note its own inode, so that one which was put back file by file would know it, and only then wait. That was not built. It misses snapshots of a disk or a machine, which leave the same bytes in both histories.

@@ -1,6 +1,6 @@
 # A restored record store allowed two primaries
 
-State: fixed
+State: fixed, or impossible
 
 Found by: the review of 0.3.0
 
@@ -60,5 +60,11 @@ A wait is better than a wrong answer, so the rule stays whole.
 
 ## What is left
 
-The census asks the candidates of the asker's fleet file, and the servers that any known record names. If the servers' files disagree on a cell's candidates at the time of a restore,
-and every server that they share has lost its disk, a line on two servers outside the list is missed.
+A census asks the candidates of the asker's fleet file, and the servers that any known record names. An edit can take a cell to servers outside that list. If those are then cut off, and all else is put back to before the edit, both sides can serve.
+
+- **If the other servers' disks are empty,** that is fixed. A recovery that finds no trace of the cell [waits for all but one server of the fleet](former-candidate-that-nobody-remembers.md).
+- **If they were restored from backups, with etcd,** it cannot be. In another history the power failed at the moment of that backup, there was no edit, and the outside servers stay off. The restored side has the same bytes in both, and must serve in the second. The outside servers see only an outage of etcd and of some spares, and must serve too.
+
+I tried making every recovery wait for all but one server of the fleet, in [a script](forced-choices.py) that plants it in the real code. In a simulated fleet of twelve it ends the second primary. But after a plain power cut, the cell stays stopped for three dead servers that never held it, and by the same rule any two would stop every cell. It was not adopted.
+
+So stop every server before restoring etcd and data folders together. Both cases, and the power cut, are in `tests/sim/test_forced_choices.py`, where the restore from backups is expected to fail.
