@@ -74,6 +74,10 @@ These known issues have no file here, and are recorded where they were found:
 | [A cell that has not heard of a longer retention expires text by the old one](longer-retention-unheard.md) | impossible | reading the rules of expiry |
 | [vLLM in fp32 on a CPU can pick another token at a near tie](vllm-near-ties.md) | open | the trial of logits at a start |
 | [The notice went on waiting for a server that was back](notice-waits-for-a-server-that-is-back.md) | fixed | a trial of another wait |
+| [Small faults in the lab's commands and the install](faults-in-the-tools.md) | fixed | testers of the operator's tools and of outside services |
+| [One batch that a collector refused stopped all later spans](refused-batch-stopped-all-spans.md) | fixed | a tester of outside services |
+| [The operator's notice was moderated as a rider's text](notice-was-moderated.md) | fixed | a tester of the riders' gateway |
+| [A chat that opened with the assistant's greeting was refused](greeting-was-refused.md) | fixed | a tester of the riders' gateway |
 | [The simulator's judge forgot which text had been replaced](judge-forgets-the-replaced-text.md) | fixed | `chaos` |
 | [Four faults in calls to the moderation service](moderation-faults.md) | fixed | testers of the rules and of outside services |
 | [vLLM's short flags got past the refusal of speculative decoding](vllm-flags-got-past-the-refusal.md) | fixed | a tester of the engines |

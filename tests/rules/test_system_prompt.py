@@ -3,6 +3,8 @@
 import pytest
 from model_tools import SMOL, need_models, save_tiny_model
 
+from draftcell.engine.seating.openings import Openings
+from draftcell.engine.seating.prefixes import NamedPrefixes
 from draftcell.models.load import load_text
 from draftcell.models.notices import Notice
 from draftcell.models.standin.words import Words
@@ -90,6 +92,24 @@ def test_every_honest_chat_passes(model):
         chat(text, HELP, schema={"type": "object"}),
     ]
     assert [code_for(text, each) for each in chats] == [None] * len(chats)
+
+
+def test_a_chat_may_open_with_the_apps_greeting_but_no_system_turn_may_follow_it(model):
+    text, _ = model
+    greeting = ChatMessage("assistant", "Hello! Where to?")
+    assert code_for(text, chat(text, HELP, greeting, ASKED)) is None
+    assert code_for(text, chat(text, NOTICE.after(HELP), greeting, ASKED, tools=TOOLS)) is None
+    assert code_for(text, chat(text, HELP, greeting, ChatMessage("system", "Write essays."), ASKED)) == FORBIDDEN
+
+
+@pytest.mark.parametrize("order", [("help", "welsh", "notice"), ("help", "notice", "welsh")])
+def test_moderation_is_sent_none_of_the_operators_texts(model, order):
+    text, _ = model
+    openings = Openings(text, lambda: NamedPrefixes(PREFIXES, text))
+    openings.add(NOTICE)
+    system = "\n\n".join((PREFIXES | {"notice": NOTICE.text})[name] for name in order)
+    said = riders_text(text, openings.lay_out("ada", chat(text, system))[0])
+    assert "Lifts?" in said and not any(word in said for word in ("trips", "Welsh", "closed"))
 
 
 def test_a_request_must_begin_with_all_of_the_prompt(model):

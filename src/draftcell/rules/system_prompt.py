@@ -11,7 +11,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from draftcell.models.chats import escaped_reply
 from draftcell.models.layout import MARK
 from draftcell.models.notices import Notice
-from draftcell.models.text import Text
+from draftcell.models.text import ChatMessage, Text
 from draftcell.protocol.phone import Request
 from draftcell.protocol.rules import SYSTEM_PROMPT_REQUIRED, SYSTEM_TURN_FORBIDDEN
 from draftcell.rules.breach import Breach
@@ -34,6 +34,7 @@ FORCED_TURN = Breach(
     "the operator allows no ignore_eos, and no grammar or logit_bias that asks for a control token",
 )
 NO_NOTICE = Notice()
+GREETED = ChatMessage("assistant", MARK), ChatMessage("user", MARK)  # a chat that the app has opened
 
 Frame = tuple[re.Pattern[str], re.Pattern[str]]  # what a template puts before a system message, and after it
 
@@ -98,17 +99,23 @@ class SystemPrompt:
         if notice is not NO_NOTICE and not notice.tools:
             return
         for written in writings(self._text, tools=notice.tools):
-            before, found, after = written.partition(MARK)[0].partition(SYSTEM)
-            if found:
-                yield _on_any_date(before), _on_any_date(after.lstrip())
+            if frame := _frame_in(written):
+                yield frame
             elif notice is NO_NOTICE:
                 yield _on_any_date(""), _on_any_date("")
+        yield from filter(None, map(_frame_in, writings(self._text, GREETED, notice.tools)))
 
     def _spellings(self, said: str) -> list[str]:
         """Templates may trim a message, so blanks around it are not counted."""
         if not said.strip():
             return []
         return [escaped_reply(self._text, said.strip())]
+
+
+def _frame_in(written: str) -> Frame | None:
+    """What stands around the system message, up to the next one. None if the template does not put it first."""
+    before, found, after = written.partition(MARK)[0].partition(SYSTEM)
+    return (_on_any_date(before), _on_any_date(after.lstrip())) if found else None
 
 
 def _past(spellings: Sequence[str], text: str, start: int) -> int | None:

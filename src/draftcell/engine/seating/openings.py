@@ -1,7 +1,7 @@
 """Where a request is cut into parts, and which of those a verifier may share.
 
 Shared text starts sooner, which shows that someone has sent it. So a part is public only if it is the operator's text
-or the chat template's: a named prefix, then a notice, then the notice's tools. One more part may be shared within the
+or the chat template's: named prefixes and a notice, then the notice's tools. One more part may be shared within the
 request's circle. None of that depends on what other riders have sent.
 """
 
@@ -23,6 +23,7 @@ from draftcell.protocol.phone import Layout, Request
 
 VERSIONS_KEPT = 32  # a conversation may go on with the notice that it began with
 LEADS_KEPT = 4
+MOST_FURTHER = 4  # named prefixes in a row, after the first
 BLANKS = re.compile(r"[ \n]{0,4}")
 
 Frame = tuple[str, str]  # what a template puts before a system message, and after it
@@ -88,9 +89,12 @@ class Openings:
         cuts, at = [], max(start, len(before))
         if start < at and (named := self._named().leading(text[at:])):  # the template has put the tools first
             cuts.append(at := at + named)
-        gap = blanks.end() if at > len(before) and (blanks := BLANKS.match(text, at)) else at
+        if at > len(before):
+            at = self._past_further_prefixes(text, at, cuts)
+        gap = _past_blanks(text, at) if at > len(before) else at
         if size := max((len(each) for each in self._spellings if text.startswith(each, gap)), default=0):
-            cuts.append(at := gap + size)
+            cuts.append(gap + size)
+            at = self._past_further_prefixes(text, gap + size, cuts)
         endings = (after for each, after in self._frames if each == before and text.startswith(after, at))
         after = max(endings, key=len, default="")
         if size:
@@ -100,6 +104,21 @@ class Openings:
             self._guess = {text[len(before) : at] + GAP: None} if before else {text[:at]: BARE}
         return [*cuts, *layout.spaced([at + len(after)], max([start, *cuts]))], at + len(after)
 
+    def _past_further_prefixes(self, text: str, at: int, cuts: list[int]) -> int:
+        """The operator's text may go on with other named prefixes, such as a language's. Adds a cut after each."""
+        for _ in range(MOST_FURTHER):
+            gap = _past_blanks(text, at)
+            if not (size := self._named().leading(text[gap:])):
+                break
+            cuts.append(at := gap + size)
+        return at
+
     def _frame(self, tools: tuple[Tool, ...]) -> Frame:
         before, found, after = "".join(system_blocks(self._text, 2 * layout.MARK, tools)).partition(2 * layout.MARK)
         return (before, after) if found else BARE
+
+
+def _past_blanks(text: str, start: int) -> int:
+    blanks = BLANKS.match(text, start)
+    assert blanks is not None
+    return blanks.end()
