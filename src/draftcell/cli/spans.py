@@ -6,11 +6,9 @@ import time
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
-from opentelemetry.exporter.otlp.proto.http.trace_exporter import OTLPSpanExporter
-from opentelemetry.sdk.trace.export import SpanExportResult
-
 from draftcell.admin.client import AdminClient, AdminError
 from draftcell.admin.requests import ask_server, reading
+from draftcell.cli.collector import Collector
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, Seconds
 from draftcell.editions.current import current_fleet
 from draftcell.errors import UserError
@@ -38,16 +36,17 @@ def spans(endpoint: str, /, *, fleet: FleetPath = LOCAL_FLEET, every_s: Seconds 
     every_s
         How often to ask the servers.
     once
-        Send what the servers have now, and exit: with 1 if the collector fails, and 3 if a server does not answer.
+        Send what the servers have now, and exit: with 1 if the collector fails or rejects a span, and 3 if a server
+        does not answer.
     """
     if not _is_url(endpoint):
         raise UserError("ENDPOINT: give the collector's URL for traces, such as http://localhost:4318/v1/traces")
-    sender, settings = SpanSender(OTLPSpanExporter(endpoint)), current_fleet(fleet)
+    sender, settings = SpanSender(Collector(endpoint)), current_fleet(fleet)
     while True:
         code = asyncio.run(sender.send_news(settings))
         if once:
             print(f"spans sent: {sender.sent}")
-            sys.exit(code)
+            sys.exit(1 if sender.rejected else code)
         time.sleep(every_s)
         try:
             settings = current_fleet(fleet)  # an edit may have added servers
@@ -74,9 +73,9 @@ class SentSoFar:
 class SpanSender:
     """Owns how far each server's records have been sent, so that none is missed or sent twice."""
 
-    def __init__(self, exporter: OTLPSpanExporter) -> None:
-        self.sent = 0
-        self._exporter = exporter
+    def __init__(self, collector: Collector) -> None:
+        self.sent = self.rejected = 0
+        self._collector = collector
         self._maker = SpanMaker()
         self._so_far: dict[str, SentSoFar] = {}
 
@@ -114,6 +113,7 @@ class SpanSender:
 
     def _export(self, fleet: Fleet, records: list[RequestRecord]) -> None:
         made = [self._maker.span(each, fleet.model_of(each.verifier or each.server).name) for each in records]
-        if self._exporter.export(made) is not SpanExportResult.SUCCESS:
-            raise ConnectionError("the collector has not taken the spans")
-        self.sent += len(made)
+        if rejected := self._collector.send(made):
+            print(f"the collector has rejected {rejected} of {len(made)} spans for good", file=sys.stderr)
+        self.sent += len(made) - rejected
+        self.rejected += rejected
