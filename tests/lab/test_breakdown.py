@@ -9,7 +9,7 @@ import pytest
 from cluster.runs import PHONES, draftcell, scenario
 
 from draftcell.errors import UserError
-from draftcell.lab.breakdown import verifiers
+from draftcell.lab.breakdown import processes, verifiers
 from draftcell.lab.breakdown.requests import RequestPhases
 from draftcell.lab.breakdown.trace import Trace
 from draftcell.lab.check.events import (
@@ -24,6 +24,7 @@ from draftcell.lab.check.events import (
 )
 from draftcell.lab.cluster.thread_use import Threads
 from draftcell.lab.commands.breakdown import breakdown
+from draftcell.lab.report.report import ProcessReport, ThreadUse
 from draftcell.lab.scenario.limit import least_busy_s
 from draftcell.lab.scenario.spec import Scenario, VerifierSpec
 
@@ -131,6 +132,11 @@ with ThreadPoolExecutor(1) as pool:
         child.communicate(b"\n")
     use = threads.uses["child"]
     assert 0.25 <= use.computing_s + use.kernel_s <= 0.5 and use.measured_s >= 0.8
+
+
+def test_the_phones_of_many_machines_share_a_row(trace):
+    loads = [ProcessReport(name, 1, 10, 1, ThreadUse(measured_s=1)) for name in ("phones0-0", "phones12-1")]
+    assert "The bench: phones (2)" in processes.uses(loads, trace)
 
 
 def test_a_folder_without_a_run_is_refused(tmp_path):

@@ -133,6 +133,11 @@ def test_systemd_accepts_the_gateways_unit(tmp_path):
     assert name not in check("systemd-analyze", "verify", tmp_path / name).stderr
 
 
+def test_the_gateways_unit_may_listen_on_port_443_and_has_no_other_capability():
+    lines = [line for line in (DEPLOY / "draftcell-gateway.service").read_text().splitlines() if "Capabilit" in line]
+    assert lines == ["CapabilityBoundingSet=CAP_NET_BIND_SERVICE", "AmbientCapabilities=CAP_NET_BIND_SERVICE"]
+
+
 def test_the_service_owns_the_folder_of_the_documented_records_file():
     """systemd creates the parents of a state directory for root."""
     (owned,) = re.findall(r"^StateDirectory=(.*)", (DEPLOY / "draftcell@.service").read_text(), re.MULTILINE)

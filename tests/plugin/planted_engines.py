@@ -18,6 +18,8 @@ class Planted(Announcer):
         self.fault, _, self.flag_file = argument.partition(":")
 
     def verifier(self, settings):
+        if self.fault == "chatty":
+            os.write(1, b"Loading the weights...\n")
         return globals().get(self.fault, Verifier)(self, settings)
 
     def drafter(self, threads):

@@ -14,7 +14,11 @@ from draftcell.tomlfile import write_toml
 
 @pytest.mark.parametrize(
     ("model", "code", "said"),
-    [("plugin:announcer", 0, "passed"), ("plugin:planted:SeesItsNeighbours", 1, "NOT exact")],
+    [
+        ("plugin:announcer", 0, "passed"),
+        ("plugin:planted:chatty", 0, "passed"),
+        ("plugin:planted:SeesItsNeighbours", 1, "NOT exact"),
+    ],
 )
 def test_it_says_whether_replies_are_exact_above_a_table_that_a_scenario_takes(tmp_path, model, code, said):
     command = *DRAFTCELL, "measure", model, "--prompt-tokens", "16", "--reply-tokens", "8", "--seed", "1"

@@ -46,8 +46,7 @@ def _headline(trace: Trace, report: Report) -> str:
     ]
     if report.load_lateness_s and report.shaper_lateness_s:
         phones_ms, shapers_ms = 1000 * report.load_lateness_s.p99, 1000 * report.shaper_lateness_s.p99
-        lines.append(
-            f"The run had {report.extra.get('cores')} cores. "
-            f"At p99 the phones ran {phones_ms:,.0f} ms late, and the shapers {shapers_ms:,.0f} ms."
-        )
+        if cores := report.extra.get("cores"):  # a run on many machines has no one figure
+            lines.append(f"The run had {cores} cores.")
+        lines.append(f"At p99 the phones ran {phones_ms:,.0f} ms late, and the shapers {shapers_ms:,.0f} ms.")
     return "\n".join(lines)

@@ -22,7 +22,7 @@ def _kind(name: str, trace: Trace) -> str:
     """A server's processes are named as `s3`, `s3-writer` and `s3-worker1-writer` are."""
     server = re.fullmatch(r"s(\d+)(-disk)?(?:.*-([a-z]+)\d*)?", name)
     if server is None:
-        return f"The bench: {name.rstrip('0123456789')}"
+        return f"The bench: {name.rstrip('0123456789-')}"
     number, site_disk, part = server.groups()
     has_verifier = int(number) in trace.verifiers and not site_disk
     return f"Servers with {'a' if has_verifier else 'no'} verifier: {part or 'main'}"

@@ -119,7 +119,8 @@ class LabProcess:
         return self.process.poll() is None
 
     def tell(self, line: bytes) -> None:
-        if self.process.stdin is not None:
+        """A process that has ended needs no telling."""
+        if self.process.stdin is not None and not self.process.stdin.closed:
             with suppress(BrokenPipeError):
                 self.process.stdin.write(line + b"\n")
 

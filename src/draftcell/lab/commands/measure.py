@@ -1,8 +1,9 @@
 """`draftcell measure`"""
 
 import asyncio
+import os
 import sys
-from contextlib import redirect_stdout
+from typing import TextIO
 
 from msgspec.structs import replace
 
@@ -40,13 +41,21 @@ def measure(
         The length of their longest reply.
     """
     settings = replace(chosen_model(model, fleet), absent=False)
-    with redirect_stdout(sys.stderr):
+    with _take_stdout() as output:
         exact = conforms(settings, seed, prompt_tokens, reply_tokens)
-    fingerprint, costs = asyncio.run(_costs(settings))
-    print(f"# {' '.join(fingerprint.split())}")
-    print("# It passed the trials for exact replies." if exact else "# It is NOT exact, and needs model.exact = false.")
-    print(costs, end="")
+        fingerprint, costs = asyncio.run(_costs(settings))
+        verdict = (
+            "It passed the trials for exact replies." if exact else "It is NOT exact, and needs model.exact = false."
+        )
+        output.write(f"# {' '.join(fingerprint.split())}\n# {verdict}\n{costs}")
     sys.exit(not exact)
+
+
+def _take_stdout() -> TextIO:
+    """From now on all else that is written there goes to standard error, even by an engine's own process."""
+    output = os.fdopen(os.dup(1), "w")
+    os.dup2(2, 1)
+    return output
 
 
 async def _costs(settings: ModelSettings) -> tuple[str, Costs]:
