@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 from functools import partial
+from pathlib import Path
 
+import pytest
 from client.stub_cell import Peer, StubCell, in_loop
 from gateway.test_gateway import REPLY
 
@@ -12,8 +14,9 @@ from draftcell.client import UnavailableError
 from draftcell.gateway.responses.memory import ResponseMemory
 from draftcell.gateway.riders import Riders
 from draftcell.lab.cluster.certificates import local_tls
-from draftcell.net.tls import server_context
+from draftcell.net.tls import handshake_problem, server_context
 from draftcell.net.websocket import listen
+from draftcell.settings import CellSettings, Fleet, ServerSettings, save_fleet
 
 
 @in_loop
@@ -53,3 +56,14 @@ async def test_a_new_riders_phone_dials_the_last_known_primary_first():
         async with riders.signed_in("ada") as ada, phones.riders_client("bo") as bo:
             assert bo.known_servers == cell.urls[::-1]
             ada.pool.close()
+
+
+@pytest.mark.parametrize(("url", "given", "trusted"), [(True, False, True), (False, False, False), (True, True, False)])
+def test_the_systems_authorities_count_only_for_a_url_that_may_be_a_proxys(tmp_path, monkeypatch, url, given, trusted):
+    own, public = local_tls(tmp_path / "own"), local_tls(tmp_path / "public")
+    monkeypatch.setenv("SSL_CERT_FILE", public.ca)
+    servers = ServerSettings(name="a", url="wss://localhost/a" if url else None), ServerSettings(name="b", host="b")
+    save_fleet(tmp_path / "fleet.toml", Fleet(servers=servers, cells=(CellSettings(id=0, home="a"),), tls=own))
+    tls = Phones(ConnectionOptions(fleet=tmp_path / "fleet.toml", ca=Path(own.ca) if given else None))._tls
+    assert not handshake_problem(server_context(own), tls, "localhost")
+    assert (not handshake_problem(server_context(public), tls, "localhost")) == trusted

@@ -12,7 +12,10 @@ from gateway.test_gateway import CHAT, REPLY, raw, serving
 from yarl import URL
 
 from draftcell.gateway import pool
+from draftcell.gateway.stations import CellModel, Stations
 from draftcell.models.standin.words import Words
+from draftcell.protocol import phone as wire
+from draftcell.protocol.wording import Wording
 
 
 @in_loop
@@ -93,3 +96,18 @@ async def test_health_needs_one_good_token(monkeypatch, revoked, status):
     async with serving(phones=2) as (cell, sdk):
         cell.revoked = revoked
         assert await health(sdk) == status
+
+
+@in_loop
+async def test_a_cell_with_no_verifier_is_unhealthy_and_not_full_until_it_has_one_again():
+    async def load(other):
+        return model._replace(wording=other.wording)
+
+    model = CellModel("hash", Words(), None)
+    async with serving(stations=Stations({}, 0, models={0: model}, load=load)) as (cell, sdk):
+        cell.answer = lambda ticket: wire.Refuse(ticket, 5000, "this server has no verifier, and no other is in reach")
+        async with raw(sdk, json=CHAT) as response:
+            assert (response.status, (await response.json())["error"]["code"]) == (503, "cell_unavailable")
+        assert await health(sdk) == 503
+        cell.answer = lambda ticket: wire.OtherModel(ticket, wire.OTHER_MODEL, "", Wording(name=1), [])
+        assert await health(sdk) == 200

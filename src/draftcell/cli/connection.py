@@ -80,7 +80,9 @@ class Phones:
         self._options = options
         self._target = fleet.model if fleet else ModelSettings()
         ca = options.ca or (own.tls.ca if own.tls else None)
-        self._network = TrustingNetwork(Path(ca)) if ca else None
+        # A fleet's own authority is for its servers' ports. A URL for phones may be a proxy's, with a public one.
+        proxied = options.url is not None or (fleet is not None and any(server.url for server in fleet.servers))
+        self._network = TrustingNetwork(Path(ca), public_too=proxied and options.ca is None) if ca else None
         self.tokens = None if options.token_file is None else TokenFile(options.token_file)
         self._issuer = Credentials(None if self.tokens else own.secret_file)
         self._staff_tokens: TokenFile | None = None

@@ -17,7 +17,7 @@ from draftcell.gateway.asking import Asker
 from draftcell.gateway.bodies import ChatBody, CompletionBody, MoveBody
 from draftcell.gateway.catalogue import Catalogue
 from draftcell.gateway.collector import Collector
-from draftcell.gateway.errors import REQUEST_ID, ApiError, bad_field
+from draftcell.gateway.errors import REQUEST_ID, ApiError, bad_field, lacks_verifier
 from draftcell.gateway.listener import listen
 from draftcell.gateway.metrics import MeteredRequest, Metrics
 from draftcell.gateway.pool import PhonePool
@@ -157,8 +157,10 @@ class Gateway:
         self._check_open()
         if not await self._pool.reaches_cell():  # no reason is given, since this route needs no key
             raise UnavailableError("no primary of the cell takes this gateway's phones")
-        if self._catalogue.unreadable:
+        if self._catalogue.unreadable or self._catalogue.no_verifier:
             await self._catalogue.look()
+        if self._catalogue.no_verifier:
+            raise UnavailableError("the cell has no verifier")
         if self._catalogue.unreadable:
             raise UnavailableError("the cell gives a model that this gateway cannot read")
         return web.Response(text="ok\n")
@@ -265,6 +267,7 @@ class Gateway:
         except (ApiError, ClientError) as cause:
             if isinstance(cause, RefusedError):
                 call.refused_id = cause.id
+                self._catalogue.no_verifier = lacks_verifier(cause)
             return _failed(call, api_error(http, cause))
 
 

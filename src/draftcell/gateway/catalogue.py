@@ -8,8 +8,8 @@ from collections.abc import Awaitable, Callable, Collection
 from http import HTTPStatus
 from typing import TypeVar
 
-from draftcell.client import Client, ClientError, OtherModelError, UnavailableError
-from draftcell.gateway.errors import ApiError
+from draftcell.client import Client, ClientError, OtherModelError, RefusedError, UnavailableError
+from draftcell.gateway.errors import ApiError, lacks_verifier
 from draftcell.gateway.fields import ANY_MODEL
 from draftcell.gateway.pool import PROBE_S, PhonePool
 from draftcell.gateway.stations import NO_MODEL, CellModel, Stations
@@ -26,6 +26,7 @@ class Catalogue:
     """Owns the look that finds out which model the cell gives now. With no `stations`, that is always the `first`."""
 
     def __init__(self, pool: PhonePool, first: CellModel, stations: Stations | None, aliases: Collection[str]) -> None:
+        self.no_verifier = False  # by the cell's latest word, to a caller or to a look
         self._pool = pool
         self._first = first
         self._stations = stations
@@ -86,7 +87,10 @@ class Catalogue:
             with contextlib.suppress(TimeoutError, ClientError, ApiError):  # the last word then stands
                 try:
                     await asyncio.wait_for(self._pool.run("", ask), PROBE_S)
+                except RefusedError as refusal:
+                    self.no_verifier = lacks_verifier(refusal)
                 except OtherModelError as other:
+                    self.no_verifier = False
                     if not other.wording.fits(stations.wording_of(stations.model)):
                         await stations.follow(other)
                     stations.unreadable = None

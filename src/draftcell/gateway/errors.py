@@ -10,7 +10,7 @@ from aiohttp import hdrs, web
 
 from draftcell.client import ClientError, RefusedError, RequestError, UnavailableError
 from draftcell.protocol.phone import REPLACED, SEAT_IN_USE
-from draftcell.protocol.requests import OVER_CACHE, TOO_LONG
+from draftcell.protocol.requests import NO_VERIFIER, OVER_CACHE, TOO_LONG
 from draftcell.protocol.rules import CANNOT_CHECK, FINAL_CODES, PROMPT_OVER_LIMIT, reason_with
 
 REQUEST_ID = "X-Request-Id"  # OpenAI's SDKs show it on every answer and error
@@ -79,9 +79,16 @@ def from_objection(reason: str, grammar_field: str = "grammar") -> ApiError:
     return bad_field(field and field[1], reason)
 
 
+def lacks_verifier(error: Exception) -> bool:
+    """Such a cell is not full, but down."""
+    return isinstance(error, RefusedError) and str(error).startswith(NO_VERIFIER)
+
+
 def from_client(error: ClientError, grammar_field: str = "grammar") -> ApiError:
     if isinstance(error, RefusedError) and str(error).startswith(SEAT_IN_USE):
         return busy(SEAT_IN_USE)
+    if lacks_verifier(error):
+        return ApiError(HTTPStatus.SERVICE_UNAVAILABLE, "cell_unavailable", NO_VERIFIER, RETRY_UNAVAILABLE_S)
     if isinstance(error, RefusedError):
         status = HTTPStatus.SERVICE_UNAVAILABLE if error.code in CANNOT_CHECK else HTTPStatus.TOO_MANY_REQUESTS
         return ApiError(status, error.code, str(error).removeprefix(reason_with(error.code, "")), error.retry_s)

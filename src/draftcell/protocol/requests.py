@@ -9,6 +9,7 @@ from draftcell.protocol.phone import Decoding, Request
 
 TOO_LONG = "the prompt has"  # how a reason starts if a shorter prompt would be taken; any other starts with its field
 OVER_CACHE = "the prompt and max_tokens together are more than this server's cache holds"
+NO_VERIFIER = "this server has no verifier, and no other is in reach"  # a refusal's reason
 ENGINE_FAILED = "the engine "  # or so, if the model gave no objection but failed; a later try may then be taken
 
 

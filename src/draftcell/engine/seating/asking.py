@@ -24,12 +24,11 @@ from draftcell.protocol.phone import (
     Request,
     Resume,
 )
-from draftcell.protocol.requests import OVER_CACHE
+from draftcell.protocol.requests import NO_VERIFIER, OVER_CACHE
 from draftcell.replication.catch_up import Adopted
 from draftcell.rules.rulebook import WAITING
 
 OTHER_TOKENIZER = "the phone's tokenizer is not the one that this cell's model uses; find the station again"
-NO_VERIFIER = "this server has no verifier, and no other is in reach"
 
 
 class Asking(Clerk):
