@@ -14,12 +14,12 @@ A new phone dials its servers in the order given. It knows nothing of its uplink
 
 ## The fix
 
-`client.known_servers` lists a client's servers from the last known primary, for the next client. JavaScript already had `knownServers`.
+`client.known_servers` lists a client's servers from the last known primary, for the next client. JavaScript's `connect` used its `knownServers` only to find the station, and now dials the first of them first.
 A `wired` client allows a silent server a second. A `Saved` has its primary, and how long a handshake took.
 
 ## The tests
 
-The last three in `tests/client/test_first_server.py`.
+The last three in `tests/client/test_first_server.py`, and the last in `clients/js/test/station.test.js`.
 
 ## What it cost
 

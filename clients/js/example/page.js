@@ -71,7 +71,8 @@ function progress(reply) {
 }
 
 async function follow(reply) {
-  const save = () => keep({ running: { saved: reply.saved, message: reply.message } });
+  const save = () =>
+    keep({ running: { saved: reply.saved, message: reply.message }, known: { [tab.setup.url]: client.knownServers } });
   save();
   showAll();
   const bubble = reply.text ? $("chat").lastChild : document.createElement("p");

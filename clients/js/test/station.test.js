@@ -430,3 +430,11 @@ test("a reply that was saved without its tokenizer is not spelled before the cel
   await assert.rejects(wrong.whole());
   assert.deepEqual([wrong.text, (await right.whole()).content], ["", "Next train"]);
 });
+
+test("a later client dials the last known primary first, and so does not wait out a hung home", async (t) => {
+  const { faults, rider } = fleet(t);
+  const client = await rider({ knownServers: ["ws://c", "ws://a", "ws://b"] });
+  faults["ws://a"] = "silent";
+  await client.prefixes();
+  assert.deepEqual([client.primary, client.knownServers[0]], ["ws://c", "ws://c"]);
+});

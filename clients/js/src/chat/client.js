@@ -45,6 +45,9 @@ export async function connect({
   WebSocket ??= (await import("ws")).default; // Node.js has its own from release 22
   const options = { url, station: name, token, patienceMs, WebSocket };
   const station = await Station.find(options, { servers: knownServers });
+  // A fleet names a cell's home first, which may have hung long ago.
+  const [primary] = knownServers;
+  if (station.servers.includes(primary)) station.servers = [...new Set([primary, ...station.servers])];
   const text = await textAt(station, patienceMs);
   return new Client(options, station, text, startDrafter(drafter, station, text), storage);
 }
@@ -90,7 +93,7 @@ class Client {
   }
 
   get knownServers() {
-    return [...new Set(this.#phone.known.servers)];
+    return [...new Set([this.primary ?? [], this.#phone.known.servers].flat())];
   }
 
   get trouble() {
