@@ -49,7 +49,7 @@ def answer(fleet, name, token="rider", origin=None, relay=False):
                     return "text"
                 if isinstance(message, wire.Status) and message.relayed:
                     await link.send_bytes(wire.encode(wire.Ask(1, REQUEST)))
-            return heard.extra
+            return heard.extra and heard.extra.removesuffix(wire.BY_PRIMARY)
 
     return asyncio.run(asyncio.wait_for(ask(), 40))
 

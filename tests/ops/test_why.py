@@ -98,6 +98,8 @@ def test_an_expired_token_and_a_failover_are_explained_to_an_admin_alone_until_t
         assert fleet.http("b", "/requests", audience="metrics")[0] == 401
         assert fleet.http("b", "/requests?within_s=soon")[0] == 400
         assert PROMPT not in "".join(fleet.http(name, "/requests")[1] for name in "bcd")
+        for rider in "rider-ada", "rider-bo":  # only the primary was dialled before, and its records died with it
+            asyncio.run(denied(fleet, fleet.credentials.issue("phone", rider, valid_s=-3600)))
         assert fleet.run("erase", "rider-ada", "--timeout-s", 1).returncode == 3
         fleet.start("a")
         fleet.opened()
