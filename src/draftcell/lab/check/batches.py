@@ -1,7 +1,7 @@
 """The verifier's rules: a batch's size and cost, one at a time, and no token that did not come out of one."""
 
 import heapq
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Mapping
 from math import inf, sqrt
 
@@ -90,8 +90,11 @@ def _mismatch(batch: BatchEvent, jobs: list[BatchJob]) -> str:
     checked = [job for job in jobs if job.position is not None]
     # A notice goes by its digest, and is prefilled again after another prefix, or for a rider who brings it along.
     names = [job.name for job in jobs if job.position is not None or len(job.name) != DIGEST_CHARS]
-    if len(jobs) != batch.sequences or len(set(names)) != len(names):
-        return f"did not list {batch.sequences} different jobs"
+    if len(jobs) != batch.sequences:
+        return f"did not list {batch.sequences} different jobs: it listed {len(jobs)}"
+    if len(set(names)) != len(names):
+        ((name, count),) = Counter(names).most_common(1)
+        return f"did not list {batch.sequences} different jobs: it had {name} {count} times"
     if any(job.yielded for job in jobs if job.position is None):
         return "yielded tokens for a job that it only prefilled"
     if sum(max(job.yielded - 1, 0) for job in checked) > batch.drafted:

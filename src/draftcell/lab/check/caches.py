@@ -125,8 +125,9 @@ class Caches:
         for session in () if outsiders else sorted(self.produced.keys() - self._replies.keys() - self.prefixes.keys()):
             self._verdicts.broken("bench", t, f"a batch held {session}, which is neither a session nor a prefix")
         for session, reply in self._replies.items():
-            if max(reply.shown, reply.stored or 0) > self.produced.get(session, 0):
-                self._verdicts.broken("bench", t, f"{reply} has tokens that none of its checks yielded")
+            if max(reply.shown, reply.stored or 0) > (produced := self.produced.get(session, 0)):
+                lengths = f"they reached {produced}, {reply.shown} were shown, and {reply.stored or 0} are stored"
+                self._verdicts.broken("bench", t, f"{reply} has tokens that none of its checks yielded: {lengths}")
 
     def _check_size(self, server: int, process: _VerifierCache) -> None:
         for (t, cached), kept in zip(process.batches, accumulate(process.relied_on), strict=True):
