@@ -10,7 +10,6 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import islice
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -80,6 +79,7 @@ class RunAhead:
         """`start` runs a batch. It passes the result on at once, and calls what that returns after its own counts."""
         self.room = 0  # tokens of the cache that nobody else counts on. With none, nothing runs ahead.
         self.gap_s = 0.0  # from a planned batch's end until the next is ready
+        self.session_of: Callable[[bytes], bytes] = bytes  # from a key. In a hub, two workers' keys may be one session.
         self._verifier = verifier
         self._cost = cost
         self._start = start
@@ -165,7 +165,16 @@ class RunAhead:
         return max(min(slots, len(self._ready), self.room - self._ahead), 0)
 
     def _add_extra(self, step: Step, slots: int) -> None:
-        runs = list(islice(self._ready, self._spare(slots)))
+        """No batch has a session twice. When its rider has moved, one worker plans it while another's run goes on."""
+        if not (spare := self._spare(slots)):
+            return
+        runs, sessions = list[Run](), {self.session_of(job.session) for job in step.jobs}
+        for run in self._ready:
+            if (session := self.session_of(run.session)) not in sessions:
+                sessions.add(session)
+                runs.append(run)
+                if len(runs) == spare:
+                    break
         for run in runs:
             del self._ready[run]
         step.jobs += [run.next_job() for run in runs]

@@ -64,6 +64,7 @@ class VerifierOwner:
         self._cost = VerifierCost(slots(verifier))
         self._probes = Prefill(verifier, self._cost)
         self.runner = BatchRunner(verifier, self._probes, self._cost, clock, on_batch and partial(_untag, on_batch))
+        self.runner.ahead.session_of = untagged
         self._packer = Packer(verifier, self.runner.ahead.forget)
 
     def join(self, worker: int, answer: Callable[[Verified], object], invite: Callable[[float], object]) -> None:
