@@ -127,7 +127,9 @@ PLANTED = {
     "more than it found or added": changed(BatchEvent, 3, cached=31),
     "said that it held 29 tokens, but went on to use 30": changed(BatchEvent, 3, cached=29),
     "neither a session nor a prefix": [*honest(), batch(3, [("c", 1, None, 0)], 1, server=1)],
-    "session b of phone 1 has tokens that none of its checks yielded: they reached": changed(BatchEvent, -1, job=1, yielded=1),
+    "session b of phone 1 has tokens that none of its checks yielded: they reached": changed(
+        BatchEvent, -1, job=1, yielded=1
+    ),
     "not of the scenario's length": changed(PrefixEvent, 0, text=PREFIX[:-1]),
     "before it was given": changed(PrefixEvent, 0, t=0.05),
     "did not use its group's prefix": changed(AskEvent, 0, prefix=None),

@@ -254,7 +254,7 @@ class Guard:
         alone = np.any([plan.move.heirs & ~pool.lenders.any(), *sole], axis=0)  # it must come to have every text
         claims, hopes = np.where(alone, budget.peak, claims), np.where(alone, refused, (wanted - claims).clip(0))
         for risk in self._shared_losses(plan, now):
-            parts = risk.heirs * (pool.room + 1)
+            parts = risk.heirs * (pool.room.clip(0) + 1)  # texts that were just sent may have overdrawn it
             needed = (budget.peak + plan.lost_with(risk)) * bool(budget.peak) * parts / parts.sum()
             hopes = np.maximum(hopes, needed - claims)  # any of the pool will do, so no one cache must keep its part
         for row, helper in enumerate(survey.helpers, start=1):
@@ -297,7 +297,7 @@ class Guard:
         if budget.started != self._started:  # another cell of this server has spent from the same time
             self._others_s = sum(self._surroundings().others_s) + plan.failover.beside_s
             self._started = budget.started
-        cold, held_at, self._held_at = survey.cold(seat, text, plan.failover.heirs), self._held_at, now
+        cold, held_at, self._held_at = survey.cold(text, plan.failover.heirs), self._held_at, now
         # No refusal could make so slow a verifier's forecast fit, and only its batches show that it has become quicker.
         alone, failover = self._too_slow and not self._admitted(), plan.failover.admitting(cold)
         harmless = self._in_time(failover) or not self._in_time(plan.failover)  # a pass spoils no forecast that fits
@@ -309,15 +309,15 @@ class Guard:
             return False
         host = [row for row, helper in enumerate(survey.helpers, start=1) if helper.number == placement.host[seat]]
         risks = ((row, plan.lost[row]) for row in plan.lost.keys() & {*host, HOME} if host)
-        lost = {row: risk.admitting(survey.cold(seat, text, risk.heirs)) for row, risk in risks}
-        both = [risk.admitting(survey.cold(seat, text, risk.heirs)) for risk in plan.with_standby]
+        lost = {row: risk.admitting(survey.cold(text, risk.heirs)) for row, risk in risks}
+        both = [risk.admitting(survey.cold(text, risk.heirs)) for risk in plan.with_standby]
         if not all(_has_time(risk, text) for risk in lost.values()):
             return False
         if not (alone or all(risk.fits for risk in both)):
             return False
         # A move that is ready, or has just been, may be under way. One that has stopped getting nearer is being outrun.
         if at_home and (self._ready(now) or now < self._ready_at + MOVE_S or now > self._nearest[1] + COPY_S):
-            if not (move := plan.move.admitting(survey.cold(seat, text, plan.move.heirs))).fits:
+            if not (move := plan.move.admitting(survey.cold(text, plan.move.heirs))).fits:
                 return False
             plan.move, self.move_s = move, move.prefill_s
         plan.failover, placement.recovery_s, placement.unadmitted[seat] = failover, failover.prefill_s, False

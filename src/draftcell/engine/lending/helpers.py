@@ -241,6 +241,8 @@ class Helpers:
         before, self._followed = self._followed, {name: self.named(name) for name in (*names, *self._sought)}
         for name in before.keys() - self._followed.keys():
             self.lost(name)
+        for name in self.all.keys() - self._followed.keys():
+            self.all[name].unwanted.clear()  # no poll will carry them, and it forgets the texts by itself
         for name, helper in self._followed.items():
             if name not in before:
                 helper.awaited_until, helper.poll_at = now + HEARTBEAT_S + self._two_trips_s(helper), -inf

@@ -18,6 +18,7 @@ from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.lending.guests import MOST_TEXTS
 from draftcell.engine.lending.helpers import NO_STOCK, Helper, Helpers
+from draftcell.engine.lending.last_hosts import LastHosts
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText
@@ -109,6 +110,7 @@ class Placement:
         self._tries: dict[int, list[Helper]] = {}  # by newcomer, those that have declined it
         self._saved_prefill: dict[int, dict[int, int]] = {}  # by newcomer, on each verifier that it was offered to
         self._given_room = b""  # see `start_at_home`
+        self._last_hosts = LastHosts()
         self._refuges: dict[bytes, Helper] = {}
         self._with_check: dict[int, int] = {}
         self._unclaimed_until: dict[int, float] = {}
@@ -237,6 +239,8 @@ class Placement:
         """Until the helper's next answer, its figures are taken to have grown by this text."""
         text, stock = self.texts[seat], helper.stock
         self.assign(seat, helper)
+        if stock is NO_STOCK:  # which stands for every helper that has not answered
+            return
         stock.room -= self.prefill.budget.at_least(_needs(helper, text))
         added_s = min(text.own_tokens / stock.speed.tokens_s, LINE_S / 2)
         used = stock.line.used + text.own_tokens / max(helper.budget or inf, 1)
@@ -275,7 +279,8 @@ class Placement:
         owed = 0 if self.own.leaving else 1
         roomy = [helper for helper in takers if helper.stock.room >= most + max(budget.kept, helper.stock.owed * owed)]
         if engine != self.prefill.engine:
-            return _least_loaded(roomy or takers, text.entry.key)
+            picked = _least_loaded(roomy or takers, text.entry.key)
+            return self._earlier_host(text, takers, picked) or picked
         best = min(roomy, key=lambda helper: helper.turn_s + _crowding_s(helper.stock.line), default=None)
         if best is None:
             return None
@@ -288,6 +293,14 @@ class Placement:
             return None
         cramped = budget.room < most + budget.kept + self.own.owed
         return best if cramped or (self.quicker(best) and there_s <= here_s) else None
+
+    def _earlier_host(self, text: CachedText, takers: list[Helper], best: Helper) -> Helper | None:
+        """The helper that has the chat's earlier turns, unless its line costs more than their prefill elsewhere."""
+        helper, saved = self._last_hosts.of(text)
+        if helper is None or helper not in takers or not helper.takes_more or helper.stock.room < _needs(helper, text):
+            return None
+        longer_s = _crowding_s(helper.stock.line) - _crowding_s(best.stock.line)
+        return helper if longer_s < saved / best.stock.speed.tokens_s else None
 
     def _offer_again(self, seat: int, last: Helper, now: float) -> None:
         """That helper has declined the newcomer. She is offered to another whose line is short, or else refused."""
@@ -371,6 +384,8 @@ class Placement:
 
     def remove(self, seat: int, now: float) -> None:
         if (text := self.texts.get(seat)) is not None:
+            if self.hosted[seat]:
+                self._last_hosts.note(text, self._helpers.numbered[self.host[seat]])
             self._leave_home(seat)
             self.ready[seat], self.host[seat] = True, HOME
             self.hosted[seat] = self.unadmitted[seat] = False

@@ -29,6 +29,7 @@ class Survey:
         for parent, count in Counter(parents).items():
             users.update(dict.fromkeys(shared[parent], count))
         self._common = {part for part, count in users.items() if count > 1 and (part.common or not part.parent)}
+        self._columns = {text.entry.key: column for column, text in enumerate(texts)}
         self._held = [set(stock.prefixes) for stock in stocks]
         private = {parent: [part for part in parts if part not in self._common] for parent, parts in shared.items()}
         before = {parent: sum(part.tokens for part in parts) for parent, parts in private.items()}
@@ -98,10 +99,11 @@ class Survey:
         """Of its prompt, less the parts that several texts share."""
         return text.entry.tokens + sum(part.tokens for part in text.shared if part not in self._common)
 
-    def cold(self, seat: int, text: CachedText, heirs: Flags) -> int:
+    def cold(self, text: CachedText, heirs: Flags) -> int:
         """What the best of them lacks of a text, which may have come since the snapshot."""
         rows, cold = heirs.nonzero()[0].tolist(), self.pool.cold
         held = set().union(*(self._held[row] for row in rows))
         whole = text.entry.tokens + sum(p.tokens for p in text.shared if p not in self._common and p.key not in held)
-        columns = (self.seats == seat).nonzero()[0].tolist()
-        return min([whole, *(int(cold[row, column]) for column in columns for row in rows)])
+        if (column := self._columns.get(text.entry.key)) is None:
+            return whole
+        return min([whole, *(int(cold[row, column]) for row in rows)])

@@ -16,6 +16,7 @@ import numpy as np
 from draftcell.engine.prefill.cache import WARM_PART, Cache
 from draftcell.engine.prefill.claims import Claim, Claims
 from draftcell.engine.prefill.text import CachedText
+from draftcell.engine.run_ahead import MOST_ROOM_PART
 from draftcell.models.base import NO_LIMIT
 from draftcell.protocol.lending import Rank, Warm
 from draftcell.replication.timing import GIVE_UP_S
@@ -131,7 +132,7 @@ class CacheBudget:
         place = min(since, refused_at), refused_at
         limit = most = FULL_PART * self._cache.limit
         if new:
-            most = min(NEW_PART * self._cache.limit - self._claimed(now), heirs_room)
+            most = min(self._for_new(text) - self._claimed(now), heirs_room)
             limit = most - self._ahead(place)
         peak = self.peak + self.most(text)
         if peak > limit:
@@ -150,6 +151,17 @@ class CacheBudget:
         if new and self.most(text) <= most:
             self._line[text.entry.key] = Waiting(text.missing() + text.longest, place, now + GIVE_UP_S)
         return False
+
+    def _for_new(self, text: CachedText) -> float:
+        """Running ahead keeps a little of the cache for good, and so does each idle worker of a hub.
+
+        A text that needs that little too would be refused for ever. So it may take it from the part for resumes.
+        """
+        cache, needed = self._cache, self.most(text)
+        has_all_it_can = cache.limit >= (1 - MOST_ROOM_PART) * cache.whole - 2 * self.workers
+        if has_all_it_can and NEW_PART * cache.limit < needed <= self.longest_text:
+            return needed
+        return NEW_PART * cache.limit
 
     def refresh(self, now: float) -> None:
         self.peak, self.may_grow = self._forecast(now)
