@@ -462,14 +462,22 @@ class Node:
         dark = [number for number, each in self.cells.items() if (was := self._found.get(number)) and each.dark(was)]
         return bool(dark) and cell not in dark
 
-    def _may_help(self, cell: int, their_batch_s: float = 0.0) -> bool:
+    def _can_help(self, cell: int) -> bool:
+        """Whether its verifier would answer that cell at all, however late."""
         if self._found.get(cell) and self._yields(cell):  # one that it had no copy of may be dark too
             return False
-        stalls, runner, absent = self.resources.stalls, self.resources.loop.runner, self.resources.model.absent
-        now = self._clock.time()
+        resources, runner = self.resources, self.resources.loop.runner
+        hung = runner.hung(self._clock.time(), resources.stalls.woke_at)
+        return runner.measured and not hung and not resources.model.absent
+
+    def _may_help(self, cell: int, their_batch_s: float = 0.0) -> bool:
+        """Whether a cell that has a choice should count on it."""
+        runner, now = self.resources.loop.runner, self._clock.time()
+        if not self._can_help(cell):
+            return False
         if runner.slowed(now) and evidence.guests_had_better_leave(runner.latest_batches(now), their_batch_s):
             return False
-        return runner.may_help(now, stalls.woke_at) and not absent
+        return runner.may_help(now, self.resources.stalls.woke_at)
 
     def _own(self, cell: int) -> list[Container[bytes]] | None:
         """The sessions that it checks even without lending: those that began here, or any of a cell that it holds."""
@@ -498,6 +506,8 @@ class Node:
             working = self._may_help(message.cell, message.batch_s)
             stock = self.lender.stock(message, resources.checked(), working, resources.draining)
             stock.starting = resources.starting() + self.lender.texts.intake.starting(but=message.cell)
+            stock.last_resort = not working and self._can_help(message.cell)
+            stock.latest_batch_s = resources.loop.runner.latest_batches(self._clock.time()).most_s
             stock.strain = resources.shortage.strain(self._clock.time())
             self._send(sender.name, stock)
             self.lender.texts.cells[message.cell].primary = sender.name

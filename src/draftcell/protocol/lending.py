@@ -136,6 +136,8 @@ class Stock(CellMessage):
     declined: list[bytes] = []  # of the cell's newcomers, since the last answer
     uncopied: Amount = 0  # tokens of all other cells' guests, that no verifier of another zone has
     strain: Strain = Strain.NONE
+    last_resort: bool = False  # it says that it is not `working` only because its batches have become slow or late
+    latest_batch_s: Seconds = 0.0  # what a full batch takes just now. Its `speed` is slow to follow a change.
     longest_text: Amount = 0  # of a newcomer's prompt and reply together, that its cache could ever take
     objections: dict[bytes, str] = {}  # since the last answer: the sessions that its engine cannot take, and why
     found: dict[bytes, Amount] = {}  # since the last answer: how much of each newcomer's prompt it had cached already

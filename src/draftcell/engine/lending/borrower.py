@@ -4,6 +4,7 @@ A session that a helper hosts is sent there when it outbids that verifier's pric
 none may be hosted, for want of caches or of quick batches, a packed cell takes the slots that quiet neighbours offer.
 
 A loan that is not answered costs a turn the reserve at most, or twice that if no other verifier could give it.
+The second kind is awaited for longer if that helper's batches are so long that no answer could have come.
 """
 
 from collections import Counter
@@ -51,10 +52,17 @@ class Out:
     hashes: list[int]  # of the replies as they were sent
     engine: int  # of their sessions
     overdue_at: float  # from when its helper is polled, to see whether it is still there
+    sent_at: float
     until: float
     due: bool
     runs: bool = False  # its helper answers every so often, and so needs no poll while it does
     answered: int = 0
+
+    def lost(self, now: float) -> bool:
+        """A due turn would only be lent to the same helper again, and the answer that is on its way thrown out."""
+        if not self.due:
+            return now > self.until
+        return not self.lender.up or now > max(self.until, self.sent_at + self.lender.longest_loan_s)
 
 
 class Borrower:
@@ -85,7 +93,7 @@ class Borrower:
         """Give up the loans that are lost, and lend the hosted turns that are ready."""
         for key, out in list(self._out.items()):
             lender = out.lender
-            if now > out.until or (out.due and not lender.up):
+            if out.lost(now):
                 self._shunned_until[lender.name] = now + PROMISED_WAIT_S
                 self._settle(self._out.pop(key), slice(None), [], {})
             elif out.due and now >= out.overdue_at:  # a slow answer may mean that it is lost
@@ -204,7 +212,7 @@ class Borrower:
         if run_s:
             borrow.save_in_s = (self._loop.pulse.save_after(now) - now - helper.round_trip_s - ARRIVES_EARLY_S) % LEG_S
         self._out[self._serial, 0] = Out(
-            helper, turns, hashes, helper.engine, overdue_at, until, offer is None, run_s > 0
+            helper, turns, hashes, helper.engine, overdue_at, now, until, offer is None, run_s > 0
         )
         scheduler.controller.outrun[seats] = run_s > 0
         self._context.send(helper.name, borrow)
@@ -224,7 +232,7 @@ class Borrower:
         hashes = [hash_of(placement.texts[seat.number].tokens) if seat in taken else EMPTY for seat, _ in turns]
         turns = [(seat, taken.get(seat, job)) for seat, job in turns]
         scheduler.controller.outrun[[seat.number for seat in taken]] = True
-        times = self._leg_overdue_at(now), now + _patience_s(None)
+        times = self._leg_overdue_at(now), now, now + _patience_s(None)
         self._out[key] = Out(helper, turns, hashes, last.engine, *times, due=True, runs=True)
 
     def _leg_overdue_at(self, now: float) -> float:

@@ -14,7 +14,7 @@ import numpy as np
 
 from draftcell.control.estimates.crowd import one_by_one
 from draftcell.control.flow.policy import FREE_SLOT
-from draftcell.engine.lending.strained import Alternative, Use, use_of
+from draftcell.engine.lending.strained import Alternative, Use, is_needed, use_of
 from draftcell.engine.prefill.state import REFRESH_EVERY_S
 from draftcell.engine.prefill.text import CachedText
 from draftcell.models.base import NO_LIMIT
@@ -134,6 +134,12 @@ class Helper:
     def turn_s(self) -> float:
         speed, sessions = self.stock.speed, self.stock.sessions + self.sessions
         return turn_s(speed, sessions) + loan_s(speed, self.round_trip_s, self.sessions, sessions, self.round_s)
+
+    @property
+    def longest_loan_s(self) -> float:
+        """A turn may wait there for the running batch, and then has its own."""
+        speed = self.stock.speed
+        return 2 * max(speed.batch_s + speed.chunk_s, self.stock.latest_batch_s) + self.round_trip_s + LATE_S
 
     @property
     def may_run(self) -> bool:
@@ -288,6 +294,9 @@ class Helpers:
     def answered(self, name: str, stock: Stock, seats: Mapping[bytes, int]) -> Helper | None:
         if (helper := self._followed.get(name)) is None or stock.poll != helper.poll:
             return None
+        if stock.last_resort:
+            others = self._alternatives(helper, stock, slow_too=False)
+            stock.working = is_needed(helper.sessions, stock.engine.identity == self.own_engine, others)
         if stock.strain and stock.working:
             self._spare(helper, stock)
         self.changed |= helper.up != stock.working
@@ -310,14 +319,17 @@ class Helpers:
 
     def _spare(self, helper: Helper, stock: Stock) -> None:
         """Take a helper that is short of CPU for one that is leaving or lost, if the cell can do without it."""
-        engine = stock.engine.identity
-        others = [each for each in self.up() if each is not helper and each.engine == engine]
-        verifiers = [Alternative(each.stock.strain, each.stock.leaving, each.spare_turns) for each in others]
+        engine, verifiers = stock.engine.identity, self._alternatives(helper, stock)
         recovering = self.hurried or helper.polled_at < self._recovering_until
         use = use_of(stock.strain, helper.sessions, engine == self.own_engine, verifiers, recovering)
         if use is not Use.STAYING:
             stock.leaving_s = 0.0
         stock.working = use is not Use.LOST
+
+    def _alternatives(self, helper: Helper, stock: Stock, slow_too: bool = True) -> list[Alternative]:
+        others = [each for each in self.up() if each is not helper and each.engine == stock.engine.identity]
+        usable = [each for each in others if slow_too or not each.stock.last_resort]
+        return [Alternative(each.stock.strain, each.stock.leaving, each.spare_turns) for each in usable]
 
     def _poll(self, helper: Helper, texts: Mapping[int, CachedText], now: float) -> None:
         orders = [(helper.excerpt(n, texts[n]), int(rank), at - now) for n, (rank, at) in helper.orders.items()]

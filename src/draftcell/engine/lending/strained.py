@@ -1,4 +1,4 @@
-"""The one rule for a helper that is short of CPU: a cell spares it as far as the cell can do without it.
+"""The one rule for a helper that is short of CPU, or whose batches are slow: a cell spares it if it can do without it.
 
 A cell whose own verifier has the helper's engine always can. For any other, a slow verifier is better than none.
 See journal/shedding.md.
@@ -41,6 +41,11 @@ def use_of(
     if strain is Strain.STALLING and (engine_at_home or _would_take(guests, others)):
         return Use.LOST
     return Use.LEAVING
+
+
+def is_needed(guests: int, engine_at_home: bool, others: Sequence[Alternative]) -> bool:
+    """Whether a cell goes on with a helper whose batches have become slow or late. The `others` are not slow."""
+    return not (engine_at_home or _would_take(guests, others))
 
 
 def _may_rest(others: Sequence[Alternative]) -> bool:
