@@ -509,3 +509,9 @@ These known issues have no file here, and are recorded where they were found:
 | [Each new phone waited out a hung home server](new-phone-waits-out-a-hung-home.md) | fixed | a tester of the gateway |
 | [`why` said that a rider who moved gave up, and told of a failure that `chat` had hidden](why-says-a-rider-who-moved-gave-up.md) | fixed | a tester who ran a pilot |
 | [Four slips of the example page](example-page-slips.md) | fixed | a tester of the pages |
+| [A hub's batch could hold one session twice](session-twice-in-a-hubs-batch.md) | fixed | the bench's checker |
+| [At a station with no verifier, most turns of a chat were prefilled from their start](next-turn-goes-to-any-helper.md) | fixed | a tester who ran a pilot |
+| [An idle cell refused for ever a request that it had taken when fresh](longest-request-refused-for-ever.md) | fixed | a tester of the operator's rules |
+| [Four slips in a cell's account of its pool](stale-accounts-of-a-pool.md) | fixed | a tester of crowds |
+| [Verifiers that slowed down turned away a station that had no other](slow-verifiers-turn-a-station-away.md) | fixed | a tester of the pool |
+| [With batches of 0.8 s, every turn on a helper was late](loans-time-out-on-long-batches.md) | fixed | a tester of the pool |
