@@ -64,3 +64,30 @@ def test_a_turn_that_waits_for_one_long_batch_and_then_its_own_is_not_given_up(f
     since_s = sim.now_s
     sim.run_for(15)
     assert len(flowing(sim)) == 3 and longest_gap_s(sim, since_s) < 2
+
+
+def cut_from_the_verifiers(sim, *names):
+    paths = [(name, verifier) for name in names for verifier in ("s4", "s5")]
+    return sim.faults.cut([*paths, *((to, sender) for sender, to in paths)])
+
+
+def test_a_station_that_reaches_no_verifier_hands_over_and_gets_its_cell_back_only_once_it_does():
+    sim = line(4, 2)
+    since_s, epoch = sim.now_s, sim.record(0).epoch
+    repair = cut_from_the_verifiers(sim, "s0")
+    sim.run_for(30)
+    assert len(flowing(sim)) == 4 and longest_gap_s(sim, since_s) < 5
+    assert sim.primary().name != "s0" and sim.record(0).epoch == epoch + 1
+    repair()
+    sim.run_until(lambda: sim.primary() is sim.machines["s0"], 30, "the cell to go home")
+    assert len(flowing(sim)) == 4
+
+
+def test_a_cell_stays_where_it_is_if_no_standby_reaches_a_verifier_either():
+    sim = line(4, 2)
+    epoch = sim.record(0).epoch
+    repair = cut_from_the_verifiers(sim, "s0", "s1", "s2", "s3")
+    sim.run_for(10)
+    repair()
+    sim.run_for(8)
+    assert sim.record(0).epoch == epoch and len(flowing(sim)) == 4

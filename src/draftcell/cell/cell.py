@@ -11,6 +11,7 @@ from draftcell.cell.handover import reach, riders, rule
 from draftcell.cell.handover.handover import UNREACHED, UNSHAPED
 from draftcell.cell.handover.homecoming import Homecoming
 from draftcell.cell.handover.lag import Syncs
+from draftcell.cell.handover.soundings import Soundings
 from draftcell.cell.relay import Relay, RelayedPhones
 from draftcell.cell.ridership import ridership_of
 from draftcell.cell.service import Resources, Service
@@ -21,7 +22,7 @@ from draftcell.engine.meter import CellMeter
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.protocol import peer
 from draftcell.protocol.admin import CellStatus, Role, StoredSession
-from draftcell.protocol.lending import Lent, Offer, Prefilled, Stock
+from draftcell.protocol.lending import Lent, Offer, Prefilled, Sounded, Stock
 from draftcell.protocol.limits import (
     LINKS_PER_PHONE,
     PRIMARY_PINGS,
@@ -90,6 +91,7 @@ class Cell:
         self._status = self._current_status()
         self._status_bytes = encode_status(self._status)
         self._rates = Rates(settings)
+        self._soundings = Soundings(context)
         self._beat: deque[PhoneConnection] = deque()  # those still to be looked at in this round of heartbeats
         self._beat_at = self._beat_ends_at = 0.0
         self._resume_cost = ResumeCost()
@@ -324,6 +326,8 @@ class Cell:
             self._relayed.receive(sender, message, leading=service is not None)
         elif isinstance(message, peer.Prepare):
             self._prepare(sender, message, now)
+        elif isinstance(message, Sounded):
+            self._soundings.answered(now)
         elif service is not None and isinstance(message, peer.Prepared):
             service.handover.successors.prepared(sender.name, message, now)
         elif service is not None and isinstance(message, Offer):
@@ -371,7 +375,11 @@ class Cell:
             doubted = loop.runner.slow or loop.runner.unproven or self.condition().lacks(len(self.connections))
             if prepare.measure or (prepare.planned and doubted):
                 loop.runner.probe_again(now, loop.has_work)  # with none, it would never learn that it has become quick
+            self._soundings.ask(prepare.verifiers, now)
+            has_verifier = self._soundings.reaches_one(now)
             waiting_for = self._lacking() if prepare.planned else ""
+            if prepare.planned and prepare.verifiers and self._resources.model.absent and not has_verifier:
+                waiting_for = waiting_for or "it reaches no verifier"
             pace = self._resources.prefill.pace
             if prepare.planned:
                 queue = self._resources.prefill.queue
@@ -379,7 +387,7 @@ class Cell:
             if prepare.brief:
                 pace.be_brief(now)
             times_s = pace.batch_s, self._resources.running_s(now), self._resources.round_s()
-            answer = reached, waiting_for, *times_s
+            answer = reached, waiting_for, *times_s, has_verifier
             self.context.send(sender.name, peer.Prepared(prepare.cell, prepare.epoch, prepare.sync, *answer))
 
     def _lacking(self) -> str:

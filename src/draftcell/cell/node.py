@@ -49,7 +49,20 @@ from draftcell.protocol.access import Tokens
 from draftcell.protocol.admin import Concern, ServerStatus, StoredSession
 from draftcell.protocol.engines import EngineProfile
 from draftcell.protocol.greeting import VERSION, Greeting
-from draftcell.protocol.lending import Borrow, Foresee, Lent, Need, Offer, Prefilled, Rank, Stock, Strain, Warm
+from draftcell.protocol.lending import (
+    Borrow,
+    Foresee,
+    Lent,
+    Need,
+    Offer,
+    Prefilled,
+    Rank,
+    Sounded,
+    Sounding,
+    Stock,
+    Strain,
+    Warm,
+)
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S
 from draftcell.protocol.peer import Member, PeerMessage
 from draftcell.protocol.phone import Request
@@ -519,6 +532,9 @@ class Node:
                 self._send(name, message.message)
         elif isinstance(message, peer.Seeking):
             self._sought.told(message)
+        elif isinstance(message, Sounding):
+            if self._can_help(message.cell):
+                self._send(sender.name, Sounded(message.cell))
         elif isinstance(message, Foresee):
             resources.prefill.ahead.add(message.request, Rank(message.rank), self._clock.time())
         elif (cell := self.cells.get(message.cell)) is not None:

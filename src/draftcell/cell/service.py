@@ -309,6 +309,8 @@ class Service:
         stalls = self._resources.stalls
         may_pass = stalls.repeated_s > HEARTBEAT_S if stalls.crawling else own.starved
         plight = self._plight(now, own, relays)._replace(second=second, unshaped=unshaped, may_pass=may_pass)
+        if self._resources.model.absent:
+            plight = plight._replace(verifiers=self._nearby(), stranded=self.engines.known and not self.engines.given)
         self.handover.consider(now, own, plight._replace(batches=own.batches, sync_s=own.sync_s))
         self.helpers.batch_s = own.batches.most_s if own.batches.recent else 0.0
         if self.handover.reason:

@@ -153,6 +153,14 @@ class Prefilled(CellMessage):
     texts: dict[bytes, Count]  # the length of each one's reply
 
 
+class Sounding(CellMessage):
+    """A standby with no verifier asks whether this one could check the cell's sessions. If not, it gets no answer."""
+
+
+class Sounded(CellMessage):
+    """It could."""
+
+
 class Loan(Struct, array_like=True, gc=False):
     excerpt: Excerpt
     draft: list[Count]
@@ -186,4 +194,4 @@ class Lent(CellMessage):
     going_on: list[Count] = []  # the places among the verdicts of the sequences that the next leg has
 
 
-AboutLending = Need | Offer | Borrow | Lent | Warm | Stock | Prefilled | Foresee
+AboutLending = Need | Offer | Borrow | Lent | Warm | Stock | Prefilled | Foresee | Sounding | Sounded

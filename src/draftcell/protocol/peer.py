@@ -2,6 +2,7 @@
 
 # ruff: noqa: RUF012 (msgspec copies an empty default for each message)
 
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
@@ -411,6 +412,7 @@ class Prepare(SyncMessage):
     planned: bool  # so there is time to get ready
     brief: bool = False  # the move is about to be made, so the standby should keep its batches short
     measure: bool = False  # the move depends on how quick its verifier is now, so an idle one should run trial batches
+    verifiers: Sequence[str] = ()  # if the move depends on the standby's reaching one of these
 
 
 class Prepared(SyncMessage):
@@ -419,6 +421,7 @@ class Prepared(SyncMessage):
     batch_s: Seconds = 0.0  # on its verifier
     running_s: Seconds = 0.0  # the longest batch that the cell's first turns could find running there
     round_s: Seconds = 0.0  # for one turn each, of the sessions that it checks already
+    has_verifier: bool = False  # one of those verifiers has just answered it
 
 
 class Resumes(CellMessage):

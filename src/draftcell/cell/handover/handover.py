@@ -4,7 +4,7 @@ An unplanned handover follows `rule.py`, and is asked for at once. A planned one
 to reach the shaper or to be rid of relays. It earns no extra time, so the successor is first asked to get ready.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from math import inf
 
 from msgspec.structs import replace
@@ -31,6 +31,7 @@ DRAINING = "it is draining"
 HOMEWARD = "the cell's home server is back"
 UNREACHED = "phones do not reach it"
 UNSHAPED = "it does not reach the shaper"
+STRANDED = "it reaches no verifier"
 
 
 def _warm(roomy: Successor, fit: list[Successor], listed: list[Successor], plight: Plight) -> Successor:
@@ -103,8 +104,11 @@ class Handover:
         suspect = rule.suspects_its_verifier(plight)
         for successor in fit:
             measure = suspect and not successor.condition.batches.recent
-            if plight.unreached or measure:
-                self._poll(successor, planned=False, measure=measure)
+            if plight.unreached or plight.stranded or measure:
+                self._poll(successor, plight.verifiers if plight.stranded else (), planned=False, measure=measure)
+            if plight.stranded and successor.has_verifier(now):  # the cell has stopped, so no cooldown applies
+                self._ask(successor, STRANDED, 0.0, now)
+                return True
             if rule.should_move(plight, successor.condition, reached := successor.reached(now), now < self._cool_at):
                 if plight.unreached and reached:
                     self._ask(successor, UNREACHED, 0.0, now)
@@ -197,7 +201,7 @@ class Handover:
         no_room |= (slow := homeward and evidence.too_slow_to_return_to(own.batches, theirs.batches, seats))
         # Whatever holds the move, since a slow verifier is then measured again.
         measure = slow or (self._thinning and MARGIN * successor.batch_s > load.batch_s)
-        self._poll(successor, planned=True, measure=measure)
+        self._poll(successor, () if plight.stranded else plight.verifiers, planned=True, measure=measure)
         patient, guard = now < self._wanted_since + READY_WITHIN_S, self._guard
         cold = (own.draining or self.closing or not self.held) and not no_room and not guard.ready_for(name, now)
         if cold and (patient or own.draining or not (plight.pooled and 0 < guard.move_s <= guard.most_s)):
@@ -207,10 +211,10 @@ class Handover:
             self.held = self.held or f"phones are still opening spare links to {name}"
         self.held = self.held or successor.unready(sessions, now) or no_room * f"{name} has no room for its sessions"
 
-    def _poll(self, successor: Successor, planned: bool, measure: bool = False) -> None:
+    def _poll(self, successor: Successor, verifiers: Sequence[str], planned: bool, measure: bool) -> None:
         step = self._context.cell, self._primary.epoch, successor.follower.sync
         phones = self._reach.linked() if planned else list(self._reach.sample)
-        self._context.send(successor.name, peer.Prepare(*step, phones, planned, self._brief, measure))
+        self._context.send(successor.name, peer.Prepare(*step, phones, planned, self._brief, measure, verifiers))
 
     def _ask(self, successor: Successor, reason: str, lag_s: float, now: float) -> None:
         context, forced, cooling = self._context, reason not in (DRAINING, HOMEWARD), now < self._cool_at

@@ -84,6 +84,8 @@ class Plight(NamedTuple):
     may_pass: bool = False  # it is short of CPU, but is getting by, or crawls only while its host stops it
     batches: Batches = Batches()
     sync_s: float = 0.0
+    verifiers: Sequence[str] = ()  # the cell's pool, if this server has no verifier of its own
+    stranded: bool = False  # none of those is in reach, so no turn can be given
 
 
 def failing(own: Plight) -> bool:

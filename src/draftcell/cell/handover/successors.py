@@ -14,10 +14,11 @@ from draftcell.protocol.peer import Condition, Prepared
 from draftcell.replication.context import Context
 from draftcell.replication.follower import Follower
 from draftcell.replication.primary import Primary
-from draftcell.replication.timing import ABSENT_S, LATE_S
+from draftcell.replication.timing import ABSENT_S, ANSWER_S, LATE_S
 
 STRAGGLERS_S = 3.0  # with no further phone linking up, the rest keep no spare links
 GAPS_KEPT = 30
+STRANDED_S = ABSENT_S + ANSWER_S  # in which a primary would have heard from a verifier that came back for everybody
 
 
 @dataclass
@@ -41,6 +42,7 @@ class Successor:
     waiting_for: str = ""
     reached_from: float = inf  # since when its answers have kept saying that the phones reach it
     missed_from: float = inf  # since when it has been asked about phones that the primary does not hear
+    has_verifier_from: float = inf  # since when it has kept reaching a verifier while the primary reached none
     passed_over_at: float = -inf
 
     @property
@@ -68,6 +70,9 @@ class Successor:
         """
         since = max(self.reached_from, self.missed_from + self.round_trip_s)
         return now - self.answered_at < ABSENT_S and self.answered_at - since >= LATE_S
+
+    def has_verifier(self, now: float) -> bool:
+        return now - self.answered_at < ABSENT_S and self.answered_at - self.has_verifier_from >= STRANDED_S
 
     def unready(self, sessions: int, now: float) -> str:
         """What it still lacks for a planned handover, if anything."""
@@ -101,6 +106,7 @@ class Successors:
             each.round_trip_s = rule.round_trip_s(trips_s, plight.swamped)
             each.latest_trip_s = rule.round_trip_s(trips_s[-LATEST_TRIPS:], plight.swamped)
             each.missed_from = min(each.missed_from, now) if plight.unreached else inf
+            each.has_verifier_from = each.has_verifier_from if plight.stranded else inf
             if said.phones + phones > each.most_links[0]:
                 each.most_links = said.phones + phones, now
             patience_s = STRAGGLERS_S + (0 if said.phones else PROMISED_RESUME_S)
@@ -120,5 +126,7 @@ class Successors:
             if (name, answer.epoch, answer.sync) == (each.name, self._primary.epoch, each.follower.sync):
                 since = each.reached_from if now - each.answered_at < ABSENT_S else inf
                 each.reached_from = min(since, now) if answer.reached else inf
+                since = each.has_verifier_from if now - each.answered_at < ABSENT_S else inf
+                each.has_verifier_from = min(since, now) if answer.has_verifier else inf
                 each.answered_at, each.waiting_for = now, answer.waiting_for
                 each.batch_s, each.running_s, each.round_s = answer.batch_s, answer.running_s, answer.round_s
