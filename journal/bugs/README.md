@@ -515,3 +515,4 @@ These known issues have no file here, and are recorded where they were found:
 | [Four slips in a cell's account of its pool](stale-accounts-of-a-pool.md) | fixed | a tester of crowds |
 | [Verifiers that slowed down turned away a station that had no other](slow-verifiers-turn-a-station-away.md) | fixed | a tester of the pool |
 | [With batches of 0.8 s, every turn on a helper was late](loans-time-out-on-long-batches.md) | fixed | a tester of the pool |
+| [A station that was cut off from every verifier kept its cell](station-cut-from-verifiers-keeps-its-cell.md) | fixed | a tester of the pool |
