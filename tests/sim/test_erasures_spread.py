@@ -13,6 +13,7 @@ from draftcell.cell.erasures.store import REREAD_EVERY_S
 from draftcell.cell.link_texts import LinkTexts
 from draftcell.lab.sim.records import ERASURES
 from draftcell.protocol.erasures import ERASURE_BYTES, PARTS, ErasureNews
+from draftcell.server.purges import erasing
 from draftcell.sessions.erasures import Erasures, owner, writes
 
 ONE = owner("nobody") + bytes(8)
@@ -147,6 +148,21 @@ def test_a_whole_fleet_does_not_repeat_the_work_of_filling_a_restored_store():
     sim.store.restore(snapshot)
     sim.run_until(lambda: not lacking(sim, packed), 5, "the store to be filled in", step_s=1)
     assert landed.count(True) <= 128 and landed.count(False) < 12
+
+
+def test_an_operators_erasure_goes_ahead_of_a_large_set_that_is_being_put_back():
+    """The command's own write keeps losing to that work."""
+    sim, packed = running(1), some(20_000)
+    snapshot = dict(sim.store.values)
+    put(sim.store, packed)
+    sim.run_until(lambda: not lacking(sim, packed), 15, "the erasures to spread", step_s=3)
+    sim.store.restore(snapshot)
+    sim.run_until(lambda: sim.store.values.get(ERASURES), 10, "the first write", step_s=0.001)
+    new = bytes([(sim.store.values[ERASURES][0] - 1) % PARTS]) + bytes(ERASURE_BYTES - 1)  # in the last part to come
+    for machine in sim.machines.values():
+        sim.call(machine, lambda machine=machine: erasing(machine.node, new))
+    sim.run_until(lambda: new in sim.store.values[ERASURES], 30, "the new erasure", step_s=0.001)
+    assert len(sim.store.values[ERASURES]) < len(packed) / 2
 
 
 @pytest.mark.parametrize("sums", [b"", b"short", bytes(range(256)) * 8])

@@ -22,7 +22,7 @@ REREAD_EVERY_S, PARTS_A_REREAD = 60.0, 4  # so one server alone goes through eve
 
 
 def parts_to_read(parts: int, keys: int) -> int:
-    """After a read of that many parts has brought that many keys. Owners' hashes spread evenly over the parts."""
+    """After that many parts have been found to hold that many keys. Owners' hashes spread evenly over the parts."""
     return min(max(KEYS_A_READ * parts // (keys + 1), FEWEST_PARTS_A_READ), MOST_PARTS_A_READ)
 
 
@@ -53,6 +53,7 @@ class ErasureStore(Records):
         self._listed: set[bytes] = set()  # sums whose parts have been read, in case a key was deleted by hand
         self._busy = False
         self._parts_a_read = FEWEST_PARTS_A_READ
+        self._hurried: set[int] = set()  # parts that an operator is waiting for
         self._retry_at = self._put_back_at = clock.time()
         self._look_at = clock.time() + LATE_S
         self._reread, self._reread_at = phase, clock.time() + REREAD_EVERY_S
@@ -96,8 +97,13 @@ class ErasureStore(Records):
         if now >= self._look_at:
             self.read(0, lambda reading: None, lambda reason: None)
         if not self._busy and now >= self._retry_at and (parts := self._next_parts(now) or self._in_turn(now)):
-            self._busy, parts = True, from_part(parts, self._phase)[: self._parts_a_read]
+            in_order = sorted(from_part(parts, self._phase), key=lambda part: part not in self._hurried)
+            self._busy, parts = True, in_order[: self._parts_a_read]
             self._store.read_erasures(parts, partial(self._compare, parts), self._failed)
+
+    def hurry(self, part: int) -> None:
+        """While a large set is put back, the command's own write keeps losing to that. So its part goes next."""
+        self._hurried.add(part)
 
     def agrees(self, part: int) -> bool:
         """At the last reading, the store had all of that part that this server has now."""
@@ -124,11 +130,13 @@ class ErasureStore(Records):
         return parts
 
     def _compare(self, parts: list[int], stored: StoredErasures) -> None:
-        self._parts_a_read = parts_to_read(len(parts), len(stored.packed) // ERASURE_BYTES)
         self._erasures.add(stored.packed)
+        wanted = self._erasures.packed(parts)
+        self._parts_a_read = parts_to_read(len(parts), len(wanted) // ERASURE_BYTES)
+        self._hurried.difference_update(parts)
         self._sums = sums = stored.sums or b""
         self._listed.update(each for part, each in enumerate(unpack(sums, SUM_BYTES)) if part in parts)
-        self._write(writes(parts, stored, self._erasures.packed(parts)), self._clock.time() >= self._put_back_at)
+        self._write(writes(parts, stored, wanted), self._clock.time() >= self._put_back_at)
 
     def _write(self, steps: Iterator[ErasureWrite], may: bool) -> None:
         """Every server finds a restored store wanting. Each that loses a write to another leaves the work to it."""
