@@ -23,7 +23,8 @@ from draftcell.replication.replica import Replica
 from draftcell.replication.session_log import SessionLog
 from draftcell.replication.standby import Standby
 from draftcell.replication.stored_record import StoredRecord
-from draftcell.sessions import lines
+from draftcell.sessions import births, lines
+from draftcell.sessions.known_dates import KnownDates
 from draftcell.sessions.table import Table
 
 ANY_RECORD = [
@@ -110,7 +111,16 @@ OF_HISTORIES = {
     "a session that names no erasure": [(Table.erased, "copy.named", "b''")],
     "a bad bit that costs the log": [(SessionLog._replay, "in stored.entries:", "in stored.entries * stored.intact:")],
 }
-BUGS |= OF_HISTORIES
+# And these need an erasure that comes late.
+OF_ERASURES = {
+    "a birth that a restart forgets": [
+        (SessionLog._replay, "table.merge(entry)", "table.merge(replace(entry, born=0))")
+    ],
+    "a birth from another user's quote": [(births.new_birth, "if same_user:", "if True:")],
+    "a birth by the server's date alone": [(KnownDates.earliest, "return date -", "return self._clock.date() -")],
+}
+BUGS |= OF_HISTORIES | OF_ERASURES
+FLEETS = dict.fromkeys(OF_HISTORIES, "restores") | dict.fromkeys(OF_ERASURES, "erasures")
 
 
 @contextmanager
@@ -142,7 +152,7 @@ if __name__ == "__main__":
     with Pool(len(os.sched_getaffinity(0))) as pool:
         for bug in BUGS:
             failures = pool.map(
-                partial(caught, bug, only="restores" if bug in OF_HISTORIES else None),
+                partial(caught, bug, only=FLEETS.get(bug)),
                 range(int(sys.argv[1])),
                 chunksize=1,
             )

@@ -21,6 +21,7 @@ class Excuse(StrEnum):
     REMOVAL_FORGOTTEN = "text went with its removed cell, and every note of that was spoiled"
     ERASURE_FORGOTTEN = "erased text came back, but neither the store nor a disk that its primary has met remembers"
     ERASURE_WON = "an erasure took a later session that was too close to it for the clocks, or held earlier text"
+    ERASURE_WON_AS_DRAWN = "an erasure took such a session in the fleet that draws late erasures"
     WRONG_DATES = "a stale copy with other tokens won, after a restored store and under dates that disagree"
     UNREAD = "tokens that never reached their phone gave way to the text that it brought from another cell"
 
@@ -29,6 +30,7 @@ class Excuse(StrEnum):
 USUAL_SHARES = {
     Excuse.DESTROYED: 0.88,
     Excuse.TIME_FORGOTTEN: 0.33,
+    Excuse.ERASURE_WON_AS_DRAWN: 0.35,
     Excuse.ERASURE_WON: 0.08,
     Excuse.WRONG_DATES: 0.05,
     Excuse.ERASURE_FORGOTTEN: 0.04,

@@ -15,7 +15,7 @@ from draftcell.lab.scenario.spec import StationSpec
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.erasing import EraseCommand, Reach
 from draftcell.lab.sim.faults import Repair
-from draftcell.lab.sim.findings import Harm
+from draftcell.lab.sim.findings import Excuse, Harm
 from draftcell.lab.sim.machine import Hardware, Machine
 from draftcell.lab.sim.restores import quiet_scenario
 from draftcell.lab.sim.trial import Trial
@@ -78,15 +78,18 @@ class LateErasures:
             command.start(Reach(self._machines, store=True))
         trial.run_until(lambda: all(each.done for each in self._commands), SERVES_WITHIN_S, "the erasures to finish")
         trial.run_for(3)  # for the judge to look again
+        # This fleet is meant to need that excuse, so it must not use up the share of those that are not.
+        trial.excused[Excuse.ERASURE_WON_AS_DRAWN] = trial.excused.pop(Excuse.ERASURE_WON, set())
 
     def _spoil_a_date(self) -> None:
-        error_s, whose = self._rng.choice(DATE_ERRORS_S), self._rng.choice(["store", "desk", *self._machines[:2]])
+        home, other = self._machines[0], self._rng.choice(self._machines)
+        error_s, whose = self._rng.choice(DATE_ERRORS_S), self._rng.choice(["store", "desk", home, home, home, other])
         self._say(f"* the date of {whose} is out by {error_s} s")
         self._counts["one wrong date"] += 1
         self._clocks_are_right = False
         if isinstance(whose, Machine):
             whose.date_error_s = error_s  # from its next start
-            if self._rng.random() < 0.5:
+            if self._rng.random() < 0.8:
                 self._trial.faults.inject("kill", whose)()
                 self._trial.settle()
         elif whose == "store":
