@@ -104,7 +104,7 @@ async def test_an_idle_gateway_lets_go_of_the_text_and_then_asks_no_more(monkeyp
 @in_loop
 async def test_a_gateway_that_reaches_no_server_keeps_text_for_the_last_retention_that_it_heard_of(monkeypatch):
     class Phone:
-        async def forget_erased(self, users):
+        async def forget_erased(self, users, given):
             held.append(list(kept.entries))
             clock.now += 20
             if len(held) > 1:
