@@ -17,6 +17,7 @@ class StubCell:
         self.revoked = set()
         self.retention_s, self.erasures = 900, {}  # by phone
         self.marks = {}  # by user, once she has been erased
+        self.born = None  # of each new session
         self.heard, self.urls, self.peers = [], [], []
         self._listeners = []
 
@@ -103,7 +104,8 @@ class Peer:
         if cell.answer:
             self.send(cell.answer(ticket))
             return
-        self.send(wire.NamingAdmit(ticket, bytes(12), cell.erasures.get(self.phone, ()), mark=self.mark(self.user)))
+        erasures = cell.erasures.get(self.phone, ())
+        self.send(wire.NamingAdmit(ticket, bytes(12), erasures, mark=self.mark(self.user), born=cell.born))
         while position < len(cell.reply):
             await asyncio.sleep(0.002)
             if tokens := cell.reply[: cell.stall_at][position : position + cell.run]:

@@ -60,6 +60,16 @@ def test_it_must_outlive_each_erasure_that_it_does_not_name():
     assert [erasures.dead("ada", named, born=new_birth(NOON)) for named in (b"", early, late)] == [True, True, False]
 
 
+def test_only_a_phone_that_has_seen_a_users_mark_learns_when_she_was_erased_since():
+    erasures, ada, marks = Erasures(), owner("ada"), []
+    for erasure_id in ID_OF_0_7, new_id(NOON, 1), new_id(NOON + 60, 1):
+        marks.append(erasures.mark(ada))
+        erasures.add(ada + erasure_id)
+    asked = [(ada, mark) for mark in (*marks, erasures.mark(ada), b"a guess")]
+    assert erasures.since_marks(asked) == {marks[0]: inf, marks[1]: NOON + 60, marks[2]: NOON + 60, b"a guess": inf}
+    assert Erasures().since_marks([(ada, b"a guess")]) == {b"a guess": inf}
+
+
 def test_a_birth_is_rounded_down_and_an_erasures_date_up():
     assert (
         born_on(new_birth(NOON + 0.03), for_user=True)

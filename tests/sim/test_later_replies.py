@@ -10,7 +10,7 @@ from simulated import LONG, Probe, running, stored, target
 from draftcell.lab.sim.disk import ERASURES
 from draftcell.lab.sim.records import RecordClient
 from draftcell.protocol import phone as wire
-from draftcell.sessions.births import new_id
+from draftcell.sessions.births import new_birth, new_id
 from draftcell.sessions.erasures import owner
 
 ERASURE = owner("probe") + bytes(8)
@@ -164,6 +164,23 @@ def test_a_later_request_from_a_gateways_memory_goes_too():
     heal()
     sim.run_for(15)
     assert sim.primary().node.copies[0].table.get(name) is None
+
+
+@pytest.mark.parametrize("asked", ["in the cut", "after it"])
+@pytest.mark.parametrize(("recalled_s", "kept"), [(10, True), (30, False)])
+def test_unless_the_gateway_shows_that_its_text_came_after_the_erasure_too(asked, recalled_s, kept):
+    sim, heal = erased_during_a_cut()
+    circle = wire.Circle(bytes(16), 0, (), born=new_birth(sim.world.date() - recalled_s))
+    sim.watch.erased.add(name := wire.session_id("probe", recalled := replace(LATER, circle=circle)))
+    if asked == "after it":
+        heal()
+        sim.run_for(15)
+    Probe(sim).send(wire.Ask(1, recalled))
+    sim.run_for(2)
+    if asked == "in the cut":
+        heal()
+    sim.run_for(15)
+    assert (sim.primary().node.copies[0].table.get(name) is not None) == kept
 
 
 def test_a_later_reply_is_spared_although_the_erasure_is_slow_to_be_read(monkeypatch):

@@ -450,7 +450,8 @@ class Cell:
             erasures = tuple(known.ids(owner(connection.phone)))
             marks = {user: known.mark(user) for user in message.users}
             key = sealing_key(self._resources.fleet_id, connection.phone, erasures)
-            connection.send(encode(Kept(message.serial, self._resources.fleet.retention_s, erasures, key, marks)))
+            retention_s, erased_on = self._resources.fleet.retention_s, known.since_marks(message.marks)
+            connection.send(encode(Kept(message.serial, retention_s, erasures, key, marks, erased_on)))
 
     def departed(self, connection: PhoneConnection) -> None:
         self.relay.end(connection)

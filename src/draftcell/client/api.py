@@ -42,7 +42,7 @@ from draftcell.models.text import ReplyText, Text, template_sum
 from draftcell.net.clock import RealClock
 from draftcell.net.websocket import WebSocketNetwork
 from draftcell.ports import Clock, Network
-from draftcell.protocol.phone import MOST_USERS, Finish, Kept, Mark, Prefixes, Renew, Request, encode
+from draftcell.protocol.phone import MOST_USERS, Born, Finish, Kept, Mark, Prefixes, Renew, Request, encode
 from draftcell.protocol.requests import choices_objection, choices_of
 from draftcell.protocol.wording import Wording
 
@@ -151,6 +151,11 @@ class Reply(Listener):
     def marks(self) -> tuple[Mark, ...]:
         """Likewise, if its request names a user."""
         return self._session.marks
+
+    @property
+    def born(self) -> Born | None:
+        """For a request with a circle: what the cell compares with the date of an erasure that it hears of late."""
+        return self._session.born
 
     async def admission(self) -> None:
         """Wait until the cell has given the reply a seat."""
@@ -351,7 +356,7 @@ class Client:
         self._locating: asyncio.Task[None] | None = None
         self._kept, self._answered, self._enquiring = USUALLY_KEPT, asyncio.Event(), asyncio.Lock()
         self._enquire_at, self._told_at = 0.0, self._clock.time()
-        self._key: bytes | None = None
+        self._keys: dict[frozenset[bytes], bytes] = {}  # by the erasures that each came after
 
     @classmethod
     async def connect(
@@ -522,42 +527,47 @@ class Client:
     def holds_text(self) -> bool:
         return self._phone.holds_text
 
-    async def forget_erased(self, users: Collection[bytes] = ()) -> Kept:
+    async def forget_erased(self, users: Collection[bytes] = (), given: Collection[Mark] = ()) -> Kept:
         """Ask the cell what it still keeps of this phone's sessions, and drop the client's own copies of the rest.
 
         The answer covers every erasure that ended before the call. A phone that is denied, or has had no answer for
         a while, drops all of its text. It has the marks of those `users`, and of any whose text the client holds.
+        For each mark of theirs that it was `given` and that has changed, it has the date of the erasure.
         """
         first, wanted = self._phone.enquiries + 1, {*users, *self._phone.users}
         marks: dict[bytes, bytes] = {}
+        erased_on: dict[bytes, float] = {}
         try:
             async with self._patiently(), self._enquiring:
                 while wanted or self._kept.serial < first:
                     asked = tuple(islice(wanted, MOST_USERS))
-                    if await self._enquire(asked) == self._kept.serial:  # even if its server knows of no marks
+                    theirs = tuple(islice((mark for mark in given if mark[0] in asked), MOST_USERS))
+                    if await self._enquire(asked, theirs) == self._kept.serial:  # even if its server knows of no marks
                         wanted.difference_update(asked)
                     if self._kept.serial >= first:
                         marks |= self._kept.marks
+                        erased_on |= self._kept.erased_on
                         wanted.difference_update(marks)
         except DeniedError:
             self._told_at = -math.inf
             raise
         finally:
             if untold := self._clock.time() > self._told_at + UNTOLD_S:
-                self._key = None
+                self._keys.clear()
             self._phone.forget(NOTHING_KEPT if untold else replace(self._kept, marks=marks))
             if self._phone.session is None:
                 self._reply = None
-        return replace(self._kept, marks=marks)
+        return replace(self._kept, marks=marks, erased_on=erased_on)
 
     def drop_text(self) -> None:
         """In place of `forget_erased`, for an idle phone that is not worth a link. Its key goes too."""
-        self._key = self._reply = None
+        self._keys.clear()
+        self._reply = None
         self._phone.forget(NOTHING_KEPT)
 
     @property
     def has_key(self) -> bool:
-        return self._key is not None
+        return bool(self._keys)
 
     async def ask_for_key(self) -> None:
         """Do not wait for the answer. A link keeps its order, so the key comes before the next request's admission."""
@@ -565,16 +575,19 @@ class Client:
         self._phone.enquire()
 
     def key_for(self, erasures: tuple[bytes, ...]) -> bytes | None:
-        """To seal the text of replies that came after just those. `forget_erased` fetches it, and drops it."""
-        return self._key if {*erasures} == {*self._kept.erasures} else None
+        """To seal the text of replies that came after just those. `forget_erased` fetches it, and drops it.
 
-    async def _enquire(self, users: tuple[bytes, ...]) -> int:
+        An earlier key is kept, since a reply may outlive an erasure that its cell heard of late.
+        """
+        return self._keys.get(frozenset(erasures))
+
+    async def _enquire(self, users: tuple[bytes, ...], marks: tuple[Mark, ...]) -> int:
         """Returns its serial, once any answer has come or it is time to ask again."""
         await asyncio.sleep(max(self._enquire_at - self._clock.time(), 0))
         await self._link()
         self._enquire_at = self._clock.time() + ENQUIRY_GAP_S
         self._answered.clear()
-        serial = self._phone.enquire(users)
+        serial = self._phone.enquire(users, marks)
         with suppress(TimeoutError):
             async with asyncio.timeout(ENQUIRE_AGAIN_S):
                 await self._answered.wait()
@@ -582,7 +595,8 @@ class Client:
 
     def _told(self, kept: Kept) -> None:
         if kept.serial > self._kept.serial:
-            self._kept, self._key, self._told_at = replace(kept, key=b""), kept.key, self._clock.time()
+            self._keys[frozenset(kept.erasures)] = kept.key
+            self._kept, self._told_at = replace(kept, key=b""), self._clock.time()
             self._answered.set()
 
     def _astray(self) -> None:

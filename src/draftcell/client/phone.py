@@ -31,6 +31,7 @@ from draftcell.protocol.phone import (
     Hello,
     Kept,
     Leave,
+    Mark,
     NamingError,
     Posted,
     Prefixes,
@@ -283,9 +284,9 @@ class Phone:
             line.prefixes = held if held.version == texts.version else texts
             self.quoter.prefixes = self.links.prefixes(held) or (held if self.links.epoch else line.prefixes)
 
-    def enquire(self, users: tuple[bytes, ...] = ()) -> int:
+    def enquire(self, users: tuple[bytes, ...] = (), marks: tuple[Mark, ...] = ()) -> int:
         self.enquiries += 1
-        self.links.send(encode(Enquire(self.enquiries, users)))
+        self.links.send(encode(Enquire(self.enquiries, users, marks)))
         return self.enquiries
 
     def heard_kept(self, kept: Kept) -> None:

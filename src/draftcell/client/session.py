@@ -27,6 +27,7 @@ from draftcell.protocol.phone import (
     Admit,
     Alive,
     Answer,
+    Born,
     Doubted,
     Error,
     Finish,
@@ -124,6 +125,7 @@ class PhoneSession:
         self._quotable = known_id is None and request.key is None  # or the cell's blocks may not be the request's
         self.erasures: tuple[bytes, ...] = ()  # of this phone, that came before the session
         self.marks: tuple[Mark, ...] = ()  # of its user, if it has one, when it was admitted
+        self.born: Born | None = None  # if it has a circle
         self.cached = 0  # tokens of the prompt, if the request has a circle
         self.tokens: list[int] = []  # final
         self.finish = Finish.NOT_YET
@@ -451,7 +453,7 @@ class PhoneSession:
             self.admitted = True
             self.id = self._place.session = admit.session
             if isinstance(admit, NamingAdmit):
-                self.erasures, self.cached = admit.erasures, admit.cached
+                self.erasures, self.cached, self.born = admit.erasures, admit.cached, admit.born
                 self.marks = () if self.request.user is None else ((self.request.user, admit.mark),)
                 self._for_user = self._for_user or bool(admit.mark)
             self._place.erasures = self.erasures

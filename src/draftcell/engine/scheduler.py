@@ -29,6 +29,7 @@ from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.phone import NO_DRAFT, Ack, Admit, Draft, Error, NamingAdmit, Resume, stamp
 from draftcell.replication.primary import Primary
 from draftcell.replication.timing import ABSENT_S
+from draftcell.sessions.births import dated
 from draftcell.sessions.erasures import Erasures, owner
 from draftcell.sessions.session import Session
 
@@ -36,11 +37,12 @@ from draftcell.sessions.session import Session
 def _admit(ticket: int, session: Session, cached: int, room: int, engine: int, erasures: Erasures) -> Admit:
     """A session that is served has outlived every erasure that is known, whether or not it names them."""
     named = tuple(erasures.ids(owner(session.head.phone))) if erasures else ()
+    born = dated(session.born) if session.head.request.circle else None
     if (user := session.head.request.user) is not None:  # whose own erasures are not the phone's to know
-        return NamingAdmit(ticket, session.id, named, cached, room, erasures.mark(user), engine)
+        return NamingAdmit(ticket, session.id, named, cached, room, erasures.mark(user), engine, born)
     more = bool(named or session.head.request.circle)
     if more or room or engine:
-        return NamingAdmit(ticket, session.id, named, cached * more, room, engine=engine)
+        return NamingAdmit(ticket, session.id, named, cached * more, room, engine=engine, born=born)
     return Admit(ticket, session.id)
 
 

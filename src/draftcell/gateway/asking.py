@@ -157,4 +157,4 @@ def _unless_erased_since(first: Reply, request: Request) -> Request:
     """A later choice must not bring its prompt back to a cell that has erased the first."""
     assert request.circle is not None
     mark = request.circle.user and dict(first.marks).get(request.circle.user)
-    return replace(request, circle=replace(request.circle, erasures=first.erasures, mark=mark))
+    return replace(request, circle=replace(request.circle, erasures=first.erasures, mark=mark, born=first.born))

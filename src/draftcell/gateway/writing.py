@@ -150,7 +150,9 @@ class Writer:
             # A session's id covers this secret, so no request finds the reply that another model gave to it.
             secret = self._circle(http, repr((body.cache_salt, model.wording)))
             user = None if self._one_rider or RIDER in http else _user(body, conversation)
-            circle = partial(Circle, secret, user=user, mark=user and conversation.marks.get(user))
+            circle = partial(
+                Circle, secret, user=user, mark=user and conversation.marks.get(user), born=conversation.born
+            )
             choices = [
                 each._replace(request=replace(each.request, circle=circle(each.common_chars)))
                 for each in body.choices(text, self._limits(kind, model).within(rules.max_reply_tokens))

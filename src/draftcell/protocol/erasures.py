@@ -6,18 +6,17 @@ from msgspec import Meta
 
 from draftcell.protocol.message import CellMessage
 from draftcell.protocol.phone import OWNER_BYTES as OWNER_BYTES
+from draftcell.protocol.phone import Born
 from draftcell.protocol.ranges import Seconds
 
 ID_BYTES = 8
 ERASURE_BYTES = OWNER_BYTES + ID_BYTES
 PARTS, SUM_BYTES = 256, 8
 MOST_WANTED = 32  # parts in one message: 250 kB of a set of 100,000
-DATE_BITS = 36
 
-Ticks = Annotated[int, Meta(ge=0, lt=2**DATE_BITS)]
-# A session's date, and how much older its phone's erasures take it to be (`sessions.births`). A number is no date.
-# That number must have no range, or msgspec crashes in the garbage collector.
-Birth = tuple[Ticks, Ticks] | int
+# A number is no date: it is unknown, or from 0.7.0 (`sessions.births`).
+# It must have no range, or msgspec crashes in the garbage collector.
+Birth = Born | int
 UNKNOWN_BIRTH = 0  # so any erasure that the session does not name takes it
 
 

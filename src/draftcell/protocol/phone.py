@@ -31,6 +31,9 @@ Credential = Annotated[str, Meta(min_length=1, max_length=limits.MAX_CREDENTIAL_
 SessionId = Annotated[bytes, Meta(min_length=SESSION_ID_BYTES, max_length=SESSION_ID_BYTES)]
 User = Annotated[bytes, Meta(min_length=OWNER_BYTES, max_length=OWNER_BYTES)]  # a hash of the name in a label
 Mark = tuple[bytes, bytes]  # a user, and a value that changes at each of her erasures
+DATE_BITS = 36
+Ticks = Annotated[int, Meta(ge=0, lt=2**DATE_BITS)]
+Born = tuple[Ticks, Ticks]  # a session's date, and how much older its phone's erasures take it to be
 
 
 class Finish(IntEnum):
@@ -84,6 +87,7 @@ class Circle(Struct, array_like=True, frozen=True, gc=False):
     user: User | None = None  # whom a gateway asks for. Her erasure takes the session too, but she gains no access.
     mark: bytes | None = None  # as `erasures` is for the phone, but of that user
     key: Annotated[bytes, Meta(max_length=32)] | None = None  # any saved request that has it stands in for this one
+    born: Born | None = None  # of the oldest text from memory. An erasure from before then does not stop the ask.
 
 
 class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False):
@@ -299,6 +303,7 @@ class Enquire(PhoneMessage, tag=10):
 
     serial: Count
     users: Annotated[tuple[User, ...], Meta(max_length=MOST_USERS)] = ()  # whose marks it wants
+    marks: Annotated[tuple[Mark, ...], Meta(max_length=MOST_USERS)] = ()  # that it was given, and that may be outdated
 
 
 class Look(PhoneMessage, tag=11):
@@ -354,11 +359,12 @@ class Admit(PhoneMessage, tag=17):
 class NamingAdmit(Admit, tag=17):
     """Sent if any of these fields is in use."""
 
-    erasures: tuple[bytes, ...] = ()  # the ids of those that were known when the session was made, and so spare it
+    erasures: tuple[bytes, ...] = ()  # the ids of those that are known, and so have spared the session
     cached: int = 0  # tokens of the prompt that were not prefilled for this request
     room: Count = 0  # the most tokens that the session can take of a cache
     mark: bytes = b""  # of the request's user, if it has one
     engine: Count = 0  # the session's `Wording.engine`, if that engine is known to repeat its replies exactly
+    born: Born | None = None  # if the request has a circle
 
 
 class Ack(PhoneMessage, tag=18):
@@ -480,6 +486,7 @@ class Kept(PhoneMessage, tag=26):
     erasures: tuple[bytes, ...]  # the id of each erasure of this phone
     key: bytes = b""  # to seal those copies with. No server gives it again after another erasure.
     marks: dict[bytes, bytes] = {}  # of the users that the enquiry named
+    erased_on: dict[bytes, float] = {}  # by each outdated mark in the enquiry: the latest date of the erasures since
 
     def spares(self, named: tuple[bytes, ...], age_s: float, marks: Iterable[Mark] = ()) -> bool:
         """Whether the cell still keeps a session that was admitted with those erasures and marks."""

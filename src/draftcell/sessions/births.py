@@ -10,7 +10,8 @@ an erasure's is the latest. One wrong clock can then take a later session, but s
 from collections.abc import Iterable
 from math import ceil, floor, inf
 
-from draftcell.protocol.erasures import DATE_BITS, ID_BYTES, OWNER_BYTES, UNKNOWN_BIRTH, Birth
+from draftcell.protocol.erasures import ID_BYTES, UNKNOWN_BIRTH, Birth
+from draftcell.protocol.phone import DATE_BITS, Born
 
 TICK_S = 1 / 16  # so dates last until 2106
 MARGIN_S = 1.0  # etcd rounds its date down to a whole second
@@ -29,22 +30,22 @@ def new_id(date: float | None, drawn: int) -> bytes:
 
 
 def date_of(erasure: bytes) -> float:
-    """When it was ordered, at the latest."""
-    erasure_id = erasure[OWNER_BYTES:]
+    """When it was ordered, at the latest. Give the erasure, or just its id."""
+    erasure_id = erasure[-ID_BYTES:]
     if not erasure_id.startswith(DATED):
         return inf
     return (int.from_bytes(erasure_id[len(DATED) :]) >> RANDOM_BITS) * TICK_S
 
 
-def born_on(birth: Birth, for_user: bool) -> float:
+def born_on(birth: Birth | None, for_user: bool) -> float:
     """At the earliest, as the erasures of the session's user count it, or else those of its phone."""
-    if isinstance(birth, int):  # unknown, or what a stopwatch of 0.7.0 showed
+    if birth is None or isinstance(birth, int):  # unknown, or what a stopwatch of 0.7.0 showed
         return -inf
     ticks, older_ticks = birth
     return (ticks if for_user else ticks - older_ticks) * TICK_S
 
 
-def new_birth(date: float, quoted: Iterable[tuple[Birth, bool]] = ()) -> Birth:
+def new_birth(date: float, quoted: Iterable[tuple[Birth | None, bool]] = ()) -> Birth:
     """For a session that begins no earlier than that date. Each session that it quotes may have the same user, or not.
 
     Quoted text must go with the erasure that takes its source, so it makes the session as old. But a user's erasure
@@ -60,8 +61,17 @@ def new_birth(date: float, quoted: Iterable[tuple[Birth, bool]] = ()) -> Birth:
     return _ticks(for_user), _ticks(for_user) - _ticks(min(for_phone, for_user))
 
 
-def outlives(born: float, erasure: bytes) -> bool:
-    return born > date_of(erasure) + MARGIN_S
+def dated(birth: Birth) -> Born | None:
+    return None if isinstance(birth, int) else birth
+
+
+def oldest(births: Iterable[Born | None]) -> Born | None:
+    """Of a text that has parts of all those sessions."""
+    return dated(new_birth(LAST_TICK * TICK_S, ((birth, True) for birth in births)))
+
+
+def outlives(born: float, erased_on: float) -> bool:
+    return born > erased_on + MARGIN_S
 
 
 def _ticks(date: float) -> int:

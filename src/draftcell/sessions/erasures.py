@@ -12,15 +12,17 @@ those sums, and send only the parts that differ. Erasures are always packed end 
 import hashlib
 from collections.abc import Callable, Iterable, Iterator
 from itertools import groupby
+from math import inf
 from operator import itemgetter
 
 from draftcell.ports import ErasureWrite, StoredErasures
 from draftcell.protocol.erasures import ERASURE_BYTES as ERASURE_BYTES
 from draftcell.protocol.erasures import ID_BYTES as ID_BYTES
 from draftcell.protocol.erasures import OWNER_BYTES as OWNER_BYTES
-from draftcell.protocol.erasures import PARTS, SUM_BYTES, UNKNOWN_BIRTH, Birth
+from draftcell.protocol.erasures import PARTS, SUM_BYTES, Birth
 from draftcell.protocol.peer import Origin
-from draftcell.sessions.births import born_on, outlives
+from draftcell.protocol.phone import Mark
+from draftcell.sessions.births import born_on, date_of, outlives
 from draftcell.sessions.converted import reaches
 
 MOST_A_WRITE = 100  # etcd takes 128 steps in a transaction
@@ -117,21 +119,35 @@ class Erasures:
         named: bytes,
         origin: Origin | None = None,
         user: bytes | None = None,
-        born: Birth = UNKNOWN_BIRTH,
+        born: Birth | None = None,
     ) -> bool:
         """Whether an erasure of its owners is known that the session neither names nor outlives."""
         if not self:
             return False
         for erasure in self.unnamed(phone, named, user):
             for_user = not erasure.startswith(owner(phone))
-            if reaches(erasure[OWNER_BYTES:], origin) and not outlives(born_on(born, for_user), erasure):
+            if reaches(erasure[OWNER_BYTES:], origin) and not outlives(born_on(born, for_user), date_of(erasure)):
                 return True
         return False
 
     def mark(self, user: bytes) -> bytes:
         """Changes at each erasure of that user. Any phone may ask for it, so it does not show whether there was one."""
-        erased = b"".join([self.fleet.encode(), user, *self.ids(user)])
-        return hashlib.sha256(erased).digest()[:ID_BYTES]
+        return self._mark_after(user, self.ids(user))
+
+    def erased_on(self, user: bytes, mark: bytes) -> float:
+        """The latest date of that user's erasures since she had that mark. Only one who has seen it learns anything."""
+        ids = sorted(self.ids(user), key=lambda each: (date_of(each) < inf, date_of(each)))
+        for known in range(len(ids), -1, -1):
+            if self._mark_after(user, ids[:known]) == mark:
+                return max(map(date_of, ids[known:]), default=-inf)
+        return inf
+
+    def since_marks(self, marks: Iterable[Mark]) -> dict[bytes, float]:
+        """`erased_on` for each that is outdated."""
+        return {mark: self.erased_on(user, mark) for user, mark in marks if mark != self.mark(user)}
+
+    def _mark_after(self, user: bytes, ids: list[bytes]) -> bytes:
+        return hashlib.sha256(b"".join([self.fleet.encode(), user, *sorted(ids)])).digest()[:ID_BYTES]
 
     def add(self, packed: bytes) -> bytes:
         """Returns those that are new."""

@@ -7,11 +7,12 @@ from draftcell.sessions.table import Table
 
 
 def birth_of(ask: Ask, table: Table) -> Birth:
-    """A session that quotes earlier ones is as old as they are. Text from a gateway's memory has no known age."""
-    circle = ask.request.circle
-    if table.dates is None or (circle is not None and circle.erasures is not None):
+    """A session is as old as any that it quotes, and as the text that it has from a gateway's memory."""
+    if table.dates is None:
         return UNKNOWN_BIRTH
-    quoted: list[tuple[Birth, bool]] = []
+    quoted: list[tuple[Birth | None, bool]] = []
+    if (circle := ask.request.circle) is not None and circle.erasures is not None:
+        quoted.append((circle.born, True))
     for passage in ask.passages if isinstance(ask, Compose) else ():
         if isinstance(passage, Blocks | Said):
             if (source := table.get(passage.session)) is None:

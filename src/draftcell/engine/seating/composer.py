@@ -27,6 +27,7 @@ from draftcell.protocol.phone import (
     encode,
     session_id,
 )
+from draftcell.sessions.births import born_on, date_of, outlives
 from draftcell.sessions.erasures import owner
 from draftcell.sessions.session import Session
 from draftcell.sessions.table import Table
@@ -134,11 +135,15 @@ class Composer:
         """An ask may be slow to arrive, or be sent again, so only the cell can tell that no erasure came first."""
         if (circle := request.circle) is None or circle.erasures is None:
             return request
-        if not set(self._table.erasures.ids(owner(phone))).issubset(circle.erasures):
+        known = self._table.erasures
+        unlisted = set(known.ids(owner(phone))).difference(circle.erasures)
+        if unlisted and not outlives(born_on(circle.born, for_user=False), max(map(date_of, unlisted))):
             raise ErasedTextError("this phone's sessions have been erased since it recalled that text")
-        if circle.user is not None and circle.mark not in (None, self._table.erasures.mark(circle.user)):
-            raise ErasedTextError("that user's sessions have been erased since the phone recalled that text")
-        return replace(request, circle=replace(circle, erasures=None, mark=None))
+        if circle.user is not None and circle.mark is not None and circle.mark != known.mark(circle.user):
+            erased_on = known.erased_on(circle.user, circle.mark)
+            if not outlives(born_on(circle.born, for_user=True), erased_on):
+                raise ErasedTextError("that user's sessions have been erased since the phone recalled that text")
+        return replace(request, circle=replace(circle, erasures=None, mark=None, born=None))
 
     def _noticed(self, blocks: list[str], charge: Charge) -> list[str]:
         """No mark may reach the model. Blocks keep their places, since a later request may quote them by number."""

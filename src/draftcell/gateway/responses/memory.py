@@ -1,7 +1,8 @@
 """Recent responses, for requests that name one by its id. Vercel's provider does so by default.
 
 No server can reach a gateway, so the gateway asks. Each entry notes the phones and users whose sessions had any of its
-text. It is used only once the cell has said, for each, that no erasure has come since and that it is not too old.
+text. It is used only once the cell has said, for each, that it is not too old, and that any erasure since
+was ordered before it began.
 
 A gateway that gets no answer can neither keep the text nor drop it. So entries are sealed under their phones' keys,
 which a phone drops when it has no answer, and which the cell gives again only if there has been no erasure.
@@ -30,7 +31,8 @@ from draftcell.client.api import NOTHING_KEPT
 from draftcell.gateway.errors import ApiError, from_client
 from draftcell.gateway.responses.items import Turn
 from draftcell.gateway.responses.parts import Part
-from draftcell.protocol.phone import REVOKED, Kept, Mark
+from draftcell.protocol.phone import REVOKED, Born, Kept, Mark
+from draftcell.sessions.births import born_on, date_of, oldest, outlives
 
 KEPT_S = 900.0  # or less, if the cell keeps a reply for less
 ENQUIRE_EVERY_S = 10.0
@@ -48,6 +50,18 @@ class EntryOrigin(NamedTuple):
     phone: Client
     erasures: tuple[bytes, ...]  # of that phone, that came before the session
     marks: tuple[Mark, ...]  # of its user, if it had one
+    born: Born | None = None
+
+    def outlives(self, kept: Kept) -> bool:
+        """Whether it began after each erasure that has become known since its admission, as the cell judges that."""
+        for erasure in set(kept.erasures).difference(self.erasures):
+            if not outlives(born_on(self.born, for_user=False), date_of(erasure)):
+                return False
+        for user, mark in self.marks:
+            changed = kept.marks.get(user, mark) != mark
+            if changed and not outlives(born_on(self.born, for_user=True), kept.erased_on.get(mark, inf)):
+                return False
+        return True
 
 
 # An id names the turns that it stands for, and perhaps a response too.
@@ -86,8 +100,8 @@ class MemoryEntry(NamedTuple):
 
     def lives(self, answers: Mapping[Client, Kept]) -> bool:
         age_s = time.monotonic() - self.at
-        answered = (each for each in self.origins if each.phone in answers)
-        return age_s < KEPT_S and all(answers[phone].spares(named, age_s, marks) for phone, named, marks in answered)
+        answered = [(each, answers[each.phone]) for each in self.origins if each.phone in answers]
+        return age_s < KEPT_S and all(age_s < kept.retention_s and each.outlives(kept) for each, kept in answered)
 
 
 @dataclass
@@ -201,6 +215,12 @@ class Conversation:
         """By user, of the text that it has recalled."""
         return dict(mark for entry in self._recalled.values() for origin in entry.origins for mark in origin.marks)
 
+    @property
+    def born(self) -> Born | None:
+        """Of the oldest text that it has recalled."""
+        births = [origin.born for entry in self._recalled.values() for origin in entry.origins]
+        return oldest(births) if births else None
+
     def recall(self, key: str, field: str) -> tuple[list[Turn], int]:
         """With their size in bytes. They may go nowhere before `confirm` has returned."""
         data = self._unsealed(TURNS, key, field)
@@ -260,7 +280,7 @@ class Conversation:
         return AESGCM(sha256(b"".join(held)).digest()) if len(held) == len(keys) else None
 
     async def admitted(self, phone: Client, reply: Reply) -> None:
-        origin = EntryOrigin(phone, reply.erasures, reply.marks)
+        origin = EntryOrigin(phone, reply.erasures, reply.marks, reply.born)
         if self.stored and self._cipher([origin]) is None:
             await phone.forget_erased()
             self._cipher([origin])
@@ -316,15 +336,15 @@ async def _enquire(
     phones: set[Client], origins: Iterable[EntryOrigin], answers: dict[Client, Kept], gap_s: float = 0.0
 ) -> None:
     """It raises only once every phone has ended. A rider who is revoked can hear of no erasure, so counts as erased."""
-    users = defaultdict[Client, set[bytes]](set)
+    marks = defaultdict[Client, set[Mark]](set)
     for origin in origins:
-        users[origin.phone].update(user for user, _ in origin.marks)
+        marks[origin.phone].update(origin.marks)
 
     errors: list[ClientError] = []
 
     async def one(phone: Client) -> None:
         try:
-            answers[phone] = await phone.forget_erased(users[phone])
+            answers[phone] = await phone.forget_erased({user for user, _ in marks[phone]}, marks[phone])
         except ClientError as error:
             if isinstance(error, DeniedError) and str(error) == REVOKED:  # a new token will cure any other denial
                 answers[phone] = NOTHING_KEPT
