@@ -1,4 +1,6 @@
-# Ordering a reply and an erasure
+# Ordering a reply and an erasure by stopwatches
+
+This is the design of 0.7.0. [Two saved dates](saved-dates.md) have replaced it.
 
 ## The problem
 
@@ -75,7 +77,7 @@ In the simulator, an erasure was made at a cut-off site, and the rider got a rep
 | With the date | 28 of 32 |
 | With the lease too | 32 of 32 |
 
-**The cost is that wrong dates can take later replies,** which they did not in 0.6.0. A server whose date is a minute behind takes the replies of the minute after an erasure, if it hears of it late. [No rule can tell that from a freeze](bugs/erasure-takes-later-replies.md#what-is-left), and the rider can ask again.
+**The cost is that wrong dates can take later replies,** which they did not in 0.6.0. A server whose date is a minute behind takes the replies of the minute after an erasure, if it hears of it late. [No rule can tell that from a freeze](bugs/erasure-takes-later-replies.md#what-was-left-in-070), and the rider can ask again.
 A move's answer is nine bytes longer, and the store and each folder now show when a hashed name was erased.
 
 ## What it gains

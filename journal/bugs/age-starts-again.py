@@ -1,6 +1,6 @@
 """What a lease from a cell's removal would do for servers that slept through it (`age-starts-again.md`).
 
-Run it as `PYTHONPATH=tests python journal/bugs/age-starts-again.py`.
+Run it in 0.7.0 (efa200ca), which has leases, as `PYTHONPATH=tests python journal/bugs/age-starts-again.py`.
 
 An erasure is already a lease that is compared with each session's birth. So one of each rider, begun at the removal and
 shown to the servers once the cell has been out for a retention, behaves as that fix would.

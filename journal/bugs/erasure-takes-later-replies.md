@@ -1,6 +1,6 @@
 # An erasure deleted replies that were asked for after it
 
-State: fixed wherever a clock that ran throughout can show the order; the rest is impossible
+State: fixed with right dates; the rest is impossible
 
 Found by: the check of the promises, and a tester of the known limits at 8abbf692
 
@@ -15,7 +15,7 @@ An erasure has no time, so it took every session that had not heard of it.
 
 ## The fix
 
-[One rule for every copy](../stopwatches.md) has replaced the design that the next sections describe, which is in d7f0669c. [What is left](#what-is-left) is at the end.
+[Two saved dates](../saved-dates.md) have replaced [the stopwatches](../stopwatches.md) of 0.7.0. Those replaced the design that the next sections describe, which is in d7f0669c. [What is left](#what-is-left) is at the end.
 
 ## The first design
 
@@ -105,6 +105,21 @@ A server that is starting reads one batch for each read, or none if the read bro
 
 ## What is left
 
+With right dates, a reply is spared if it began 3 s after the command did, through any restart. It is taken in these cases, and in each the server cannot tell its history from one in which the reply came first.
+
+| Case | One history | The other, which leaves the same bytes and messages |
+| --- | --- | --- |
+| **A date is out by more than the time between them.** That of a cell's server or of etcd was behind, or one that the command asked was ahead. | The cut-off site's disk is an hour behind. The reply came 20 s after the erasure. | The site's other machine started an hour ahead. The reply came an hour earlier. |
+| **Its machine slept or was frozen,** or its date was put back, and it has not heard from the store since | It slept for an hour, and its steady clock stood still | It never slept, and its date jumped an hour ahead |
+| **It holds earlier text:** it quotes a session that the erasure takes | The app sent the same system prompt anew | The app sent the erased conversation back |
+
+A third clock could outvote one that is behind. [That was not built](../saved-dates.md#the-options), since two of the three are often one machine's, and erased text cannot be taken back.
+An erasure by the command of 0.7.0 or earlier has no date that counts, and neither has a session of those releases.
+
+In `tests/sim/test_frozen_clocks.py`, the tests of a date that is an hour behind are expected to fail.
+
+## What was left in 0.7.0
+
 A reply is spared if a server that has it can learn both ages in time, and they are further apart than its clocks can err. It is taken in four cases, and in each the server cannot tell its history from one in which the reply came first.
 
 | Case | One history | The other, which leaves the same bytes and messages |
@@ -141,6 +156,6 @@ About one in 128 of the ids that 0.6.0 drew happen to begin like a dated one. Th
 A tester of saved state put the last copy of three later replies on a standby's full disk. The standby spared them, could not save that, and was restarted. None resumed, in both runs on tmpfs, and 0.6.0 loses them too.
 It had probably known the primary's stopwatch only in memory, so this is the table's first row, although its machine stayed on. Servers on one host share a stopwatch, which hides it. No fix was tried, and it has no test of its own.
 
-### The tests now
+### Its tests
 
 `tests/replication/test_births.py` tests the stopwatches. In `tests/sim/test_later_replies.py`, the tests of a power cut and of a date that is an hour behind are expected to fail.

@@ -1,6 +1,6 @@
 # Machines that were frozen with their clocks keep and serve erased text
 
-State: fixed unless the machine's date was also ahead, which is impossible to fix
+State: fixed
 
 Found by: a tester of [the rule that spares later replies](../stopwatches.md), at 9c2d1658. Its author had foreseen it. 0.6.0 has it too.
 
@@ -56,7 +56,7 @@ At d17fae9c the earlier reply stayed on all three disks, and `erase --id` exited
 
 A tester then had the dates 15 s ahead before a freeze of 20 s, and put them right at the thaw. The erased reply was served, though the first fix alone had erased it, since a right date bore any age out. The date is now counted on from the last reading of the store.
 
-## What is left
+## What was left in 0.7.0
 
 A machine whose date was ahead of the command's before the freeze can spare a reply from up to that long before the erasure. The first fix still catches that, unless the store was out of reach, the process is new, or the date was ahead by about as long as the freeze.
 
@@ -74,7 +74,11 @@ Every machine has the same clocks, files and messages in both, so no lease, revi
 Only sparing nothing is safe with any clocks, and then every cut-off site would lose its erased riders' later replies. So [the promises](../../docs/promises.md#what-is-assumed) assume a right date before a freeze. A new `erase` after the thaw mends the case.
 An erasure that 0.6.0's command made has no date, and so only the first fix.
 
+## The third fix
+
+That argument left out the other clocks. The station had read the store's date before it was frozen, or heard its standby's. [A birth is now no later than those](../saved-dates.md), so a date that is ahead spares nothing, with or without a freeze.
+The table above needs [every machine of a restarted site to be ahead](two-wrong-dates-spare-erased-text.md).
+
 ## The tests
 
-`tests/sim/test_frozen_clocks.py` has the news come from the store, from a peer and from the command. It has freezes in an outage, with wrong dates, before a restart and before a move. The one with both an outage and a date that is ahead is expected to fail.
-`tests/replication/test_births.py` has a restart within one boot, which the simulator lacks. `tests/ops/test_erase_ages.py` has what the command sends.
+`tests/sim/test_frozen_clocks.py` has the news come from the store, from a peer and from the command. It has freezes in an outage, with wrong dates, before a restart and before a move.
