@@ -295,3 +295,12 @@ async def test_the_phone_of_a_rider_who_is_let_go_has_no_text_for_a_cycle_to_kee
         assert holders(hers, PROMPT, REPLY, beyond=outside_the_package)
         assert await at.status("responses", OTHER, "bo") == 200
         assert holders(hers, PROMPT, REPLY, beyond=outside_the_package) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/collection-stops-a-full-gateway.md")
+@in_loop
+async def test_a_collection_does_not_walk_the_streams_that_are_alive(monkeypatch):
+    generations = []
+    monkeypatch.setattr(gc, "collect", lambda generation=2: generations.append(generation))
+    collect_for(600, collector.Collector([]), time.monotonic())
+    assert 2 not in generations

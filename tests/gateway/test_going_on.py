@@ -21,12 +21,14 @@ from draftcell.client import Client
 from draftcell.gateway import checks, events, liveness
 from draftcell.gateway.checks import Lane, lane_of
 from draftcell.gateway.responses import memory
+from draftcell.gateway.stations import CellModel, Stations
 from draftcell.models.notices import Notice
 from draftcell.models.standin.words import Words
 from draftcell.models.text import Tool
 from draftcell.models.tools import call_text
 from draftcell.protocol import phone as wire
 from draftcell.protocol.marks import ONLY_SAVED
+from draftcell.protocol.wording import Wording
 
 ASK = {"model": "any", "input": "Hi"}
 
@@ -106,7 +108,7 @@ async def test_no_link_is_dialled_for_a_rider_who_has_left_and_she_still_has_her
         await cell.hears(wire.Enquire, enquiries + 1)
         while phones[0].has_key or phones[0].primary:
             for peer in cell.peers:
-                if peer.phone == "ada":
+                if getattr(peer, "phone", None) == "ada":
                     peer.link.close()
             await asyncio.sleep(0.01)
         hellos = len(heard(cell, wire.Hello))
@@ -274,3 +276,63 @@ async def test_litellm_may_send_a_thinking_models_message_back():
     async with serving() as (cell, sdk):
         await sdk.chat.completions.create(model="any", messages=[*CHAT["messages"], said, *CHAT["messages"]])
         assert "assistant: Soon.\n" in cell.requests[-1].text
+
+
+def one_station(wording):
+    return Stations({}, 0, models={0: CellModel("hash", Words(), None, wording)})
+
+
+@in_loop
+async def test_a_key_finds_no_reply_that_another_model_gave():
+    wordings = Wording(1, 1, engine=1), Wording(1, 1, engine=2), Wording(1, 2), Wording(2, 1)
+    async with station(stations=(stations := one_station(wordings[0]))) as (cell, sdk_for):
+        for wording in wordings:
+            stations.models = one_station(wording).models
+            await sdk_for("ada").chat.completions.create(**CHAT, extra_headers={"Idempotency-Key": "1"})
+    first, restarted, *others = (each.request.key for each in heard(cell, wire.Ask))
+    assert first == restarted and len({first, *others}) == 3
+
+
+@in_loop
+async def test_a_response_with_no_token_goes_on_only_with_the_model_that_began_it():
+    async with station(stations=one_station(Wording(1, 2))) as (cell, sdk_for):
+        name = (await break_off_at_once(cell, ada := sdk_for("ada"))).response.id
+        cell.answer = lambda ticket: wire.OtherModel(ticket, wire.OTHER_MODEL, "", Wording(3, 4), [])
+        with pytest.raises(openai.InternalServerError, match="does not give the model"):
+            await ada.responses.retrieve(name, stream=True)
+    assert heard(cell, wire.Resume)[-1].wording == Wording(1, 2)
+
+
+async def break_off_at_once(cell, sdk):
+    cell.stall_at = 0
+    async with await sdk.responses.create(**ASK, stream=True) as stream:
+        return await anext(stream)
+
+
+@in_loop
+async def test_the_cell_is_told_how_many_choices_the_first_stands_for():
+    async with station() as (cell, sdk_for):
+        await sdk_for("ada").chat.completions.create(**CHAT, n=3, temperature=1)
+    assert [each.choices for each in heard(cell, wire.Proxy) if not each.streaming] == [3, 1, 1]
+
+
+@in_loop
+async def test_a_request_outlasts_a_move_to_a_station_that_has_the_same_model():
+    def move(ticket):
+        stations.models, cell.answer = one_station(Wording(name=1, engine=2)).models, None
+        return wire.Refuse(ticket, 1, "not yet")
+
+    async with serving(stations=(stations := one_station(Wording(name=1)))) as (cell, sdk):
+        cell.answer = move
+        assert (await sdk.chat.completions.create(**CHAT)).choices[0].message.content == text_of(REPLY)
+
+
+@pytest.mark.xfail(strict=True, raises=openai.APIError, reason="journal/bugs/stream-of-several-choices-is-cut.md")
+@in_loop
+async def test_a_stream_of_several_choices_outlasts_a_change_of_model():
+    async with station(stations=one_station(Wording(1, 1))) as (cell, sdk_for):
+        cell.stall_at = 2
+        stream = await sdk_for("ada").chat.completions.create(**CHAT, n=2, temperature=1, stream=True)
+        cell.answer = lambda ticket: wire.OtherModel(ticket, wire.OTHER_MODEL, "", Wording(2, 2), [])
+        cell.stall_at = None
+        assert sum([bool(chunk.choices[0].finish_reason) async for chunk in stream]) == 2

@@ -257,3 +257,17 @@ def test_asks_that_cross_leave_none_for_an_erasure_to_start():
     assert cell.answer() == ADMITTED
     cell.probe.finish()
     assert first.reason or first.all(wire.Admit | wire.Error | wire.Refuse)
+
+
+def test_the_first_of_several_choices_needs_room_for_all_and_is_free_if_it_is_refused():
+    def ask(choices):
+        cell.probe = Probe(cell.sim)
+        cell.probe.send(wire.Proxy(1, False, choices))
+        cell.probe.send(wire.Ask(1, asking()))
+        return cell.answer()
+
+    cell = Cell(requests_per_hour=3)
+    assert ask(5) == "hourly_requests"
+    assert cell.ask(asking()) == ADMITTED
+    assert ask(3) == "hourly_requests"
+    assert ask(2) == ADMITTED

@@ -443,7 +443,8 @@ class Client:
         self._check_open()
         self._phone.use_text(self._text)
         reading = self._clock, self._phone, self._text, Saved(*saved), self._patience_s, math.inf
-        self._reply = Reply(*reading, learn=self._learn, wake_by=self.wake_by, all_shown=all_shown)
+        learn = self._learn if self._phone.proxy is None else None  # a proxy's owner keeps models' texts itself
+        self._reply = Reply(*reading, learn=learn, wake_by=self.wake_by, all_shown=all_shown)
         return self._reply
 
     def choices(self, request: Request, n: int, *, new: bool = False) -> Iterator[Reply]:

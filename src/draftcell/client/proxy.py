@@ -18,13 +18,14 @@ class ProxyRole:
 
     def __init__(self, number: int) -> None:
         self.wanted: Callable[[], object] = _nothing  # called while another proxy's request waits for the seat
+        self.choices = 1  # that its next ask is the first of
         self._said = Proxy(number, False)
         self._serials = count()
         self._measuring: dict[int, asyncio.Future[int | None]] = {}
 
     def begin(self) -> None:
         """Its rider has just shown that she is there, by a request or a move."""
-        self._said = Proxy(self._said.number, False)
+        self._said = Proxy(self._said.number, False, self.choices)
 
     def introduce(self, send: Send) -> None:
         """Before each request, and to each new primary."""

@@ -22,7 +22,7 @@ from draftcell.gateway.listener import listen
 from draftcell.gateway.metrics import MeteredRequest, Metrics
 from draftcell.gateway.pool import PhonePool
 from draftcell.gateway.responses.body import ResponseBody
-from draftcell.gateway.responses.continuing import Continuation
+from draftcell.gateway.responses.continuing import OTHER_MODEL, Continuation
 from draftcell.gateway.responses.memory import ResponseMemory
 from draftcell.gateway.riders import RIDER, GatewayRider, Riders
 from draftcell.gateway.sending import api_error, deliver, send
@@ -192,7 +192,7 @@ class Gateway:
 
         async def go_on(client: Client) -> web.StreamResponse:
             if model is None:
-                raise UnavailableError("this station does not give the model that began that response")
+                raise UnavailableError(OTHER_MODEL)
             self._catalogue.fit(client, model)
             try:
                 conversation = self._writer.conversation(http)

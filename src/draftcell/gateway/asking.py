@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Iterator, Mapping
 from functools import partial
 
 from aiohttp import web
@@ -66,7 +66,8 @@ class Asker:
         # The status is held back until here, so that a refusal is one that the caller's library retries.
         call.replies.append(reply := await self._first_admitted(incoming, asked, client))
         try:
-            if asked.expected != self._catalogue.model and not model.wording.template:  # or else the cell has checked
+            checked = model.wording.template or model.wording.name  # by the cell
+            if asked.expected != self._catalogue.model and not checked:
                 raise UnavailableError("the gateway has moved to a station with another model; ask again")
             await asked.conversation.admitted(client, reply)
             reading = ReplyReading(reply, first.chat, repeatable=RIDER in http)
@@ -91,7 +92,8 @@ class Asker:
             raise OutdatedError
         await self._check_texts(incoming, asked, client)
         try:
-            reply = await self._admitted(asked, request, client, incoming.call, SEAT_WITHIN_S)
+            with _standing_for(len(asked.choices), incoming.http):
+                reply = await self._admitted(asked, request, client, incoming.call, SEAT_WITHIN_S)
         except OtherModelError:
             raise
         except RequestError as error:
@@ -151,6 +153,19 @@ class Asker:
                 else:
                     unless_admitted.pop_all()
                     return reply
+
+
+@contextlib.contextmanager
+def _standing_for(choices: int, http: web.Request) -> Iterator[None]:
+    """So that a rider's hourly limit refuses all of them or none, and a refused request does not use her hour up."""
+    if RIDER not in http:
+        yield
+        return
+    http[RIDER].proxy.choices = choices
+    try:
+        yield
+    finally:
+        http[RIDER].proxy.choices = 1
 
 
 def _unless_erased_since(first: Reply, request: Request) -> Request:

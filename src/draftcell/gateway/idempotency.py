@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from draftcell.gateway.bodies import WantedReply, decode_body
 from draftcell.protocol.marks import ONLY_SAVED
+from draftcell.protocol.wording import Wording
 
 HEADER = "Idempotency-Key"
 KEY_BYTES = 16
@@ -30,9 +31,12 @@ def seed_of(key: bytes) -> int:
     return int.from_bytes(key[:7])
 
 
-def keyed(choices: list[WantedReply], key: bytes) -> list[WantedReply]:
+def keyed(choices: list[WantedReply], key: bytes, wording: Wording) -> list[WantedReply]:
+    """A key finds only what the same model gave. Another's tokens would be spelled wrong, and have the wrong name."""
+    model = wording.template.to_bytes(4) + wording.name.to_bytes(4)
+
     def with_key(choice: WantedReply, index: int) -> WantedReply:
-        circle = choice.request.circle and replace(choice.request.circle, key=key + index.to_bytes(4))
+        circle = choice.request.circle and replace(choice.request.circle, key=key + model + index.to_bytes(4))
         return choice._replace(request=replace(choice.request, circle=circle))
 
     return [with_key(choice, index) for index, choice in enumerate(choices)]

@@ -54,7 +54,7 @@ class GatewayRider:
         self.name = name
         self._token = LatestToken(token)
         self.client = client = make(self._token.get)
-        self._proxy = client.become_proxy()
+        self.proxy = client.become_proxy()
         self._wait_s = wait_s
         self.pool = PhonePool(lambda number: client, 1, MOST_WAITING, wait_s)
         self.requests = 0  # under way
@@ -93,12 +93,12 @@ class GatewayRider:
         async def seated(client: Client) -> web.StreamResponse:
             pressing.cancel()
             holder = self._holder = SeatHolder(http)
-            self._proxy.wanted = holder.wanted
+            self.proxy.wanted = holder.wanted
             try:
                 return await _once_her_seat_is_free(partial(use, client), until)
             finally:
                 self._holder = None
-                self._proxy.let_go()
+                self.proxy.let_go()
                 holder.release()
 
         until, pressing = time.monotonic() + self._wait_s, asyncio.create_task(self._press())

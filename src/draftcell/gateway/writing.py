@@ -170,7 +170,7 @@ class Writer:
         if key is not None and takes_tools and isinstance(body, ChatBody):
             choices = [idempotency.with_any_tools(each, may_call=body.tool_choice != "none") for each in choices]
         if key is not None:
-            choices = idempotency.keyed(choices, key)
+            choices = idempotency.keyed(choices, key, model.wording)
         return Asked(body, choices, sum(counts), shape, names, conversation, model, models[0], rules)
 
     async def _fetch_shared(self, incoming: Incoming, tier: str, with_notice: bool) -> None:

@@ -317,6 +317,7 @@ class Proxy(PhoneMessage, tag=12):
 
     number: Count  # which tells it from her other proxies
     streaming: bool  # its request has had tokens, so a resume is no sign that she is there
+    choices: Annotated[int, Meta(ge=1, le=limits.MAX_CHOICES)] = 1  # that its ask is the first of
 
 
 class Renew(PhoneMessage, tag=13):

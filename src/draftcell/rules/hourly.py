@@ -44,12 +44,20 @@ class Hourly:
         self._unsettled: deque[tuple[float, Charge]] = deque()  # each with the time of its next look
         self._riders: deque[tuple[float, str]] = deque()  # each with the time at which she may be forgotten
 
-    def breach(self, rider: str, most_requests: int | None, most_tokens: int | None, now: float) -> Breach | None:
-        """A rider who has any tokens left may ask, since nobody knows how long a reply will be."""
+    def breach(
+        self, rider: str, most_requests: int | None, most_tokens: int | None, now: float, requests: int = 1
+    ) -> Breach | None:
+        """A rider who has any tokens left may ask, since nobody knows how long a reply will be.
+
+        The first of several `requests` that are of use only together needs room for them all.
+        """
         charges = self._of(rider, now)
-        if most_requests is not None and len(charges) >= most_requests:
+        if most_requests is not None and (over := len(charges) + requests - most_requests) > 0:
             message = f"the operator allows each rider {most_requests} requests in an hour"
-            return Breach(HOURLY_REQUESTS, message, charges[-most_requests].at + HOUR_S - now)
+            if requests > 1:
+                message += f", and each of these {requests} choices is one"
+            wait_s = charges[over - 1].at + HOUR_S - now if over <= len(charges) else HOUR_S
+            return Breach(HOURLY_REQUESTS, message, wait_s)
         if most_tokens is None:
             return None
         if charges:

@@ -61,14 +61,16 @@ class Rulebook:
     def in_force(self) -> bool:
         return self._server.fleet.rules is not None
 
-    def breach(self, rider: str, request: Request, engine: EngineProfile, wait: Wait, now: float) -> Breach | None:
+    def breach(
+        self, rider: str, request: Request, engine: EngineProfile, wait: Wait, now: float, requests: int = 1
+    ) -> Breach | None:
         """What keeps a request that has been vetted from opening a session. It is WAITING if `wait` was called."""
         rules = self._server.fleet.rules
         if rules is None:
             return None
         return (
             self._over_a_cap(rules, request)
-            or self._over_the_hours(rules, rider, now)
+            or self._over_the_hours(rules, rider, now, requests)
             or self._without_system_prompt(rules, request, engine)
             or self._flagged(rules, rider, request, wait, now)
         )
@@ -96,10 +98,10 @@ class Rulebook:
             return Breach(PROMPT_OVER_LIMIT, message)
         return None
 
-    def _over_the_hours(self, rules: RuleSettings, rider: str, now: float) -> Breach | None:
+    def _over_the_hours(self, rules: RuleSettings, rider: str, now: float, requests: int) -> Breach | None:
         if not rules.is_hourly:
             return None
-        return self._hourly.breach(rider, rules.requests_per_hour, rules.tokens_per_hour, now)
+        return self._hourly.breach(rider, rules.requests_per_hour, rules.tokens_per_hour, now, requests)
 
     def _without_system_prompt(self, rules: RuleSettings, request: Request, engine: EngineProfile) -> Breach | None:
         if rules.system_prompt is None:

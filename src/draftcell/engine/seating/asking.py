@@ -183,7 +183,8 @@ class Asking(Clerk):
     ) -> bool:
         """True if the operator's rules keep it from opening a session. It has then been told, or put aside."""
         put_aside = partial(self._vetting.put_aside, connection, ask, request)
-        breach = self._rules.breach(connection.phone, request, engine, put_aside, now)
+        proxy = self._desk.proxies.of(connection)
+        breach = self._rules.breach(connection.phone, request, engine, put_aside, now, proxy.choices if proxy else 1)
         if breach is not None and breach is not WAITING:
             self._scheduler.meter.refused(breach.code)
             self._scheduler.meter.asks.left(connection.phone, connection)  # she is not waiting for the cell

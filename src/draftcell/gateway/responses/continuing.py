@@ -12,8 +12,9 @@ from typing import NamedTuple, Self
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import astuple
 
-from draftcell.client import Client, RequestError
+from draftcell.client import Client, OtherModelError, RequestError, UnavailableError
 from draftcell.client.api import Saved
 from draftcell.gateway.answers import ReplyReading, Source
 from draftcell.gateway.bodies import Body, StreamOptions
@@ -26,6 +27,7 @@ from draftcell.gateway.responses.streamed import Streamed
 from draftcell.gateway.stations import CellModel
 
 RENEW_EVERY_S = 3.0
+OTHER_MODEL = "this station does not give the model that began that response"
 
 
 class ContinueQuery(msgspec.Struct):
@@ -63,12 +65,15 @@ class Continuation(NamedTuple):
         """
         bookmark = self.bookmark
         opening = await conversation.opening(bookmark.id)
-        saved = Saved(bookmark.session, bookmark.cell)
+        # A reply that has no token yet would otherwise be given whatever model this cell has.
+        saved = Saved(bookmark.session, bookmark.cell, wording=astuple(bookmark.wording))
         if (shown := streamed.all_shown(bookmark.session, self.query.starting_after)) is not None:
             saved = saved._replace(length=shown.length, text_hash=shown.text_hash, key=shown.key)
         call.replies.append(reply := client.resume(saved, all_shown=shown is not None))
         try:
             await reply.admission()
+        except OtherModelError:
+            raise UnavailableError(OTHER_MODEL) from None
         except RequestError as error:
             if error.code == "unknown_session":
                 raise _gone("that response has expired or been erased, or is not yours") from None
