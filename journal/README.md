@@ -137,6 +137,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 ## Clients and the gateway
 
 - [The gateway](gateway.md)
+- [Riders who travel between gateways](riders-who-travel.md)
 - [The Responses API, and a gateway behind a load balancer](responses-api.md)
 - [Tool calls and grammars](tools-and-grammars.md)
 - [Thinking, and what a reply may be](thinking.md)

@@ -17,6 +17,8 @@ These known issues have no file here, and are recorded where they were found:
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A stream of several choices can be cut between two of them](stream-of-several-choices-is-cut.md) | open | a tester of the clients and connectors |
+| [A full gateway's garbage collection stops its streams](collection-stops-a-full-gateway.md) | open | the gateway's benchmark |
 | [Riders with no drafter sit out batches that have room](riders-with-no-drafter-sit-out.md) | open | the benchmark beside `vllm serve` |
 | [Machines that were frozen with their clocks keep and serve erased text](frozen-machine-spares-erased-text.md) | fixed, or impossible | a tester of erasures |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | fixed, but for a late resume that no longer shows | `chaos`, in seed 65000179 of the fleet `hub` |
@@ -516,3 +518,19 @@ These known issues have no file here, and are recorded where they were found:
 | [Verifiers that slowed down turned away a station that had no other](slow-verifiers-turn-a-station-away.md) | fixed | a tester of the pool |
 | [With batches of 0.8 s, every turn on a helper was late](loans-time-out-on-long-batches.md) | fixed | a tester of the pool |
 | [A station that was cut off from every verifier kept its cell](station-cut-from-verifiers-keeps-its-cell.md) | fixed | a tester of the pool |
+| [A saved response got 404](saved-response-is-not-found.md) | fixed | a tester of continued responses |
+| [Two gateways fought over a rider's reply, or her second request ended her first](gateways-fight-over-a-reply.md) | fixed | a tester of the riders' gateway |
+| [A dead connection locked its rider out](dead-connection-locks-a-rider-out.md) | fixed | a tester of outside services |
+| [A response that had moved could not go on while its first cell was down](moved-response-needs-its-first-cell.md) | fixed | a tester of the riders' gateway |
+| [After a failover, riders who had left stalled a gateway](riders-who-left-stall-a-gateway.md) | fixed | a tester of the riders' gateway |
+| [Expired tokens kept every other token waiting at a gateway](expired-tokens-fill-a-gateways-checks.md) | fixed | a tester of the riders' gateway |
+| [A new notice made the repeat of a key fail, or lose its call](new-notice-loses-a-saved-reply.md) | fixed | a tester of the riders' gateway, and a tester of the clients and connectors |
+| [A gateway spelled one model's tokens with another's tokenizer](gateway-reads-another-models-reply.md) | fixed | a tester of the clients and connectors |
+| [A continued response lacked fields that typed SDKs need](continued-response-lacks-fields.md) | fixed | a tester of outside services |
+| [A change of authority cut off every new rider at a gateway](gateway-reads-its-authority-once.md) | fixed | a tester of outside services |
+| [Hidden thinking left a stream silent until nginx cut it](silent-stream-is-cut.md) | fixed | a tester of outside services |
+| [The hourly limit made OpenAI's Node SDK sleep for an hour](sdk-sleeps-for-an-hour.md) | fixed | a tester of outside services |
+| [A station's gateway kept no stopped response, and gave no id with a rule's refusal](stopped-response-is-not-kept.md) | fixed | a tester of outside services |
+| [A hung primary cost each continuing rider 5 to 13 s, long after the failover](gateway-dials-a-hung-home.md) | fixed | a tester of continued responses |
+| [A response could not be continued in a doubt, though nothing of its rider's had restarted](response-waits-in-a-doubt.md) | fixed | a tester of continued responses |
+| [A gateway refused good requests in four small ways, and hid a cell with no verifier](small-refusals-at-a-gateway.md) | fixed | a tester of outside services, and a tester of the riders' gateway |
