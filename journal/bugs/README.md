@@ -534,3 +534,4 @@ These known issues have no file here, and are recorded where they were found:
 | [A hung primary cost each continuing rider 5 to 13 s, long after the failover](gateway-dials-a-hung-home.md) | fixed | a tester of continued responses |
 | [A response could not be continued in a doubt, though nothing of its rider's had restarted](response-waits-in-a-doubt.md) | fixed | a tester of continued responses |
 | [A gateway refused good requests in four small ways, and hid a cell with no verifier](small-refusals-at-a-gateway.md) | fixed | a tester of outside services, and a tester of the riders' gateway |
+| [A Python client with plain prompts cut replies at the last model's stop strings](plain-prompts-keep-old-stop-strings.md) | fixed while a verifier of the reply's model is in reach, or the app has its `Saved` | a tester of the clients and connectors |

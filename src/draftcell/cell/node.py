@@ -194,7 +194,7 @@ class Node:
         facts = resources.prefill.engine, verifier.obeys, verifier.context_tokens
         model, exact = resources.model, is_exact(verifier.fingerprint)
         wording = wording_of(model.name, verifier.text, model.context_tokens, facts[0], exact)
-        self.lender.engine = EngineProfile(*facts, pilot, outdated, wording)
+        self.lender.engine = EngineProfile(*facts, pilot, outdated, wording, tuple(verifier.text.stop_strings))
 
     def belong_to(self, fleet: str, generation: int, records: str) -> None:
         """Refuse from now on any server that differs in one of these."""

@@ -193,7 +193,7 @@ class Service:
         self._room = room = Capacity(controller, resources.cost, resources.loop.runner, *loads, self._shape)
         self._heirs_cpu, self._heirs_at = room.heirs, -inf
         self.engines = engines.Engines(table, placement, self.helpers, self._among_engines)
-        self.scheduler.exact_engine = self.engines.exact
+        self.scheduler.profile_of = self.engines.profile_of
         rules = Rulebook(resources, table, composer.openings.notices, clock)
         self.session_manager = SessionManager(
             self.scheduler, migrations, composer, self.guard, room, self.engines, rules

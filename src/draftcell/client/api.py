@@ -188,8 +188,10 @@ class Reply(Listener):
         if (model := model or self._text) is None:
             raise RuntimeError("text needs the model's tokenizer: pass text=load_text(MODEL) to the client")
         session = self._session
-        settled = self._settled = self._settled or ReplyText(model, session.request.stop)
         self._want_drafts(False)
+        while not (session.shown or session.over):  # the first token settles the model, and so its stop strings
+            await self._wait()
+        settled = self._settled = self._settled or ReplyText(model, session.request.stop, session.model_stop)
         while self._read < len(session.shown) or not session.over:
             if self._read >= len(session.shown):
                 await self._wait()

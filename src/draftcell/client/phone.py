@@ -171,9 +171,10 @@ class Phone:
         voucher = self._voucher(all_shown and not saved.length)
         asking = self.quoter, self.cell, self._next_ticket, voucher, self._places, place
         request, wording = replace(UNKNOWN, stop=tuple(saved.stop)), Wording(*saved.wording) if saved.wording else None
-        return self._begin(
-            PhoneSession(self._clock, self.links, self._no_drafting, *asking, request, listener, wording, saved.session)
-        )
+        reading = request, listener, wording, saved.session
+        session = PhoneSession(self._clock, self.links, self._no_drafting, *asking, *reading)
+        session.model_stop = saved.model_stop
+        return self._begin(session)
 
     def _check_free(self) -> None:
         if self.session is not None:

@@ -15,3 +15,4 @@ class Saved(NamedTuple):
     key: str = ""  # of its request's place
     primary: str = ""  # that was serving it
     guess_s: float = 0.0  # see `Links`; 0 if it is not known
+    model_stop: tuple[str, ...] | None = None  # the stop strings of its model, if a cell has named them

@@ -127,6 +127,7 @@ class PhoneSession:
         self.marks: tuple[Mark, ...] = ()  # of its user, if it has one, when it was admitted
         self.born: Born | None = None  # if it has a circle
         self.cached = 0  # tokens of the prompt, if the request has a circle
+        self.model_stop: tuple[str, ...] | None = None  # see `Saved`
         self.tokens: list[int] = []  # final
         self.finish = Finish.NOT_YET
         self.over = False
@@ -172,7 +173,9 @@ class PhoneSession:
         wording = msgspec.structs.astuple(self._wording.of_any_engine()) if self._wording else ()
         way = links.last_primary_url, 0.0 if links.guess_s == inf else links.guess_s
         session = place.session or self.id
-        return Saved(session, place.cell, self.request.stop, length, text_hash, wording, place.key, *way)
+        return Saved(
+            session, place.cell, self.request.stop, length, text_hash, wording, place.key, *way, self.model_stop
+        )
 
     @property
     def withheld(self) -> bool:
@@ -445,6 +448,8 @@ class PhoneSession:
         self._place.served_on, self._doubt_there = self._clock.date(), None
         self._place.room = admit.room if isinstance(admit, NamingAdmit) and admit.room else self._place.room
         self._place.engine = admit.engine if isinstance(admit, NamingAdmit) else 0
+        if isinstance(admit, NamingAdmit) and admit.stop_strings is not None:
+            self.model_stop = admit.stop_strings
         if by_primary:
             self._answer_by = None
             self._cancel_retry()

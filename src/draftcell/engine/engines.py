@@ -78,10 +78,13 @@ class Engines:
     def choose(self, tokenizer: int) -> EngineProfile | None:
         return next((engine for engine in self.given if readable(engine.identity, tokenizer)), None)
 
-    def exact(self, identity: int) -> int:
-        """For `NamingAdmit.engine`. Of an engine that the cell no longer gives, it may not know."""
-        known = (engine.wording for engine in self.given if engine.identity == identity)
-        return next((wording.engine for wording in known if not wording.inexact), 0)
+    def profile_of(self, identity: int) -> EngineProfile | None:
+        """None once no verifier in reach has that engine."""
+        given = next((engine for engine in self.given if engine.identity == identity), None)
+        if given is not None:
+            return given
+        others = self._reach().own, *(helper.stock.engine for helper in self._helpers.up())
+        return next((engine for engine in others if engine.identity == identity != NOBODY), None)
 
     def replacing(self, wording: Wording | None, tokenizer: int) -> EngineProfile | None:
         """What the cell gives in place of the engine that a wording names."""

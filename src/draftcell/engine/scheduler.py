@@ -24,7 +24,7 @@ from draftcell.engine.seating.seat import Turn as Turn
 from draftcell.engine.seating.seats import Seats
 from draftcell.errors import BrokenPromiseError
 from draftcell.models.base import NO_LIMIT, Job, Verdict, Verifier
-from draftcell.protocol.engines import NOBODY
+from draftcell.protocol.engines import NOBODY, EngineProfile
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
 from draftcell.protocol.phone import NO_DRAFT, Ack, Admit, Draft, Error, NamingAdmit, Resume, stamp
 from draftcell.replication.primary import Primary
@@ -34,16 +34,21 @@ from draftcell.sessions.erasures import Erasures, owner
 from draftcell.sessions.session import Session
 
 
-def _admit(ticket: int, session: Session, cached: int, room: int, engine: int, erasures: Erasures) -> Admit:
+def _admit(
+    ticket: int, session: Session, cached: int, room: int, engine: EngineProfile | None, erasures: Erasures
+) -> Admit:
     """A session that is served has outlived every erasure that is known, whether or not it names them."""
+    request = session.head.request
     named = tuple(erasures.ids(owner(session.head.phone))) if erasures else ()
-    born = dated(session.born) if session.head.request.circle else None
-    if (user := session.head.request.user) is not None:  # whose own erasures are not the phone's to know
-        return NamingAdmit(ticket, session.id, named, cached, room, erasures.mark(user), engine, born)
-    more = bool(named or session.head.request.circle)
-    if more or room or engine:
-        return NamingAdmit(ticket, session.id, named, cached * more, room, engine=engine, born=born)
-    return Admit(ticket, session.id)
+    admit = NamingAdmit(ticket, session.id, named, cached if named or request.circle else 0, room)
+    if request.circle is not None:
+        admit.born = dated(session.born)
+    if request.user is not None:  # whose own erasures are not the phone's to know
+        admit.mark = erasures.mark(request.user)
+    if engine is not None:
+        admit.engine = 0 if engine.wording.inexact else engine.wording.engine
+        admit.stop_strings = engine.stop_strings
+    return admit
 
 
 class CellScheduler:
@@ -74,7 +79,7 @@ class CellScheduler:
         self._accounts = accounts
         self._ending: deque[float] = deque()  # for each reply whose last ack is held, when the one before went out
         self.verifier = verifier
-        self.exact_engine: Callable[[int], int] = lambda identity: 0  # its owner sets this
+        self.profile_of: Callable[[int], EngineProfile | None] = lambda engine: None  # its owner sets this
 
     @property
     def at_home(self) -> int:
@@ -138,7 +143,7 @@ class CellScheduler:
     def _post_admission(
         self, connection: PhoneConnection, ticket: int, session: Session, cached: int, awaited: bool = True
     ) -> None:
-        room, engine = self.placement.room_of(session.id), self.exact_engine(session.engine)
+        room, engine = self.placement.room_of(session.id), self.profile_of(session.engine)
         admit = _admit(ticket, session, cached, room, engine, self.primary.table.erasures)
         if awaited:
             self.outbox.post(connection, admit)

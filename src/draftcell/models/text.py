@@ -91,17 +91,17 @@ def reply_text(text: Text, tokens: Iterable[int]) -> str:
     return b"".join(map(text.piece, tokens)).decode(errors="replace")
 
 
-def stops_of(text: Text, requested: Iterable[str]) -> Stops:
-    """The request's stop strings and the model's own."""
-    return Stops((*requested, *text.stop_strings), text.piece, text.controls)
+def stops_of(text: Text, requested: Iterable[str], own: Iterable[str] | None = None) -> Stops:
+    """The request's stop strings and the model's `own`, which another model with that tokenizer may not share."""
+    return Stops((*requested, *(text.stop_strings if own is None else own)), text.piece, text.controls)
 
 
 class ReplyText:
     """Turns a reply's tokens into text that is safe to show: whole characters, and no part of a stop string."""
 
-    def __init__(self, text: Text, stop: Iterable[str] = ()) -> None:
+    def __init__(self, text: Text, stop: Iterable[str] = (), own: Iterable[str] | None = None) -> None:
         self.stopped = False
-        self._stops = stops_of(text, stop)
+        self._stops = stops_of(text, stop, own)
         self._held = ""  # symbols that may begin a stop string
         self._partial = b""  # before them, the start of a character
 

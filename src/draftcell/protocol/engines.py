@@ -33,3 +33,4 @@ class EngineProfile(Struct, array_like=True, frozen=True, gc=False):
     pilot: bool = False  # it runs a model that only the pilot's stations should give
     outdated: bool = False  # its server's settings name another model, which a restart will load
     wording: Wording = Wording()
+    stop_strings: tuple[str, ...] = ()  # the model's own, which end every reply

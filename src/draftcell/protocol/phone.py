@@ -358,7 +358,7 @@ class Admit(PhoneMessage, tag=17):
 
 
 class NamingAdmit(Admit, tag=17):
-    """Sent if any of these fields is in use."""
+    """An admission with the fields that later releases added."""
 
     erasures: tuple[bytes, ...] = ()  # the ids of those that are known, and so have spared the session
     cached: int = 0  # tokens of the prompt that were not prefilled for this request
@@ -366,6 +366,7 @@ class NamingAdmit(Admit, tag=17):
     mark: bytes = b""  # of the request's user, if it has one
     engine: Count = 0  # the session's `Wording.engine`, if that engine is known to repeat its replies exactly
     born: Born | None = None  # if the request has a circle
+    stop_strings: tuple[str, ...] | None = None  # of its model, if the cell still has a verifier of that
 
 
 class Ack(PhoneMessage, tag=18):

@@ -22,6 +22,7 @@ from draftcell.engine.seating.usher import Usher
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
 from draftcell.protocol.peer import Fetched
 from draftcell.protocol.phone import (
+    ERASED,
     Alive,
     Ask,
     Draft,
@@ -35,8 +36,6 @@ from draftcell.protocol.phone import (
 )
 from draftcell.replication.timing import LIVE_S, NEXT_HEARTBEAT_S
 from draftcell.rules.rulebook import Rulebook
-
-ERASED = "an operator has erased this phone's sessions"
 
 
 class SessionManager:
