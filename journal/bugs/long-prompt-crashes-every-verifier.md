@@ -15,6 +15,8 @@ At such a station these went wrong too:
 - A prompt on which a plug-in's tokenizer hangs held up other stations' riders for 6.6 s.
 - With `[rules]`, a prompt on which a plug-in's `count` raises stopped three primaries in turn.
 
+A tester of the clients and connectors found the same crash with no such station. A pilot's primary counted a prompt as 451 of its own tokens, and sent it to the usual model, for which it was 1,189 in a context of 1,024.
+
 ## What caused it
 
 The station used the stand-in's reader, which takes four bytes for a token and objects to nothing. A helper trusted whatever a primary sent it, and the model trusted the helper.

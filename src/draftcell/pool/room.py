@@ -115,4 +115,7 @@ def room_of(pool: Snapshot, heirs: Flags) -> PoolRoom:
     others = {row: np.array([stock.spoken_for.get(names[row], 0) for stock in pool.stocks], float) for row in hosts}
     by_keys = int(np.count_nonzero(home) * pool.least_room)
     own = min(max(peak(pool.whole[home], pool.to_come[home]), by_keys), pool.stocks[HOME].peak)
-    return PoolRoom(pool.room - pool.prefixes, heirs, pool.staying, float(short), others, own, texts)
+    checkers = pool.staying
+    if pool.staying[HOME] and pool.barred[HOME].any():  # even without lending, such a text would go to a standby
+        checkers = checkers | (pool.standbys & ~pool.leaving)
+    return PoolRoom(pool.room - pool.prefixes, heirs, checkers, float(short), others, own, texts)

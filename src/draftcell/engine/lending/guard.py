@@ -209,7 +209,10 @@ class Guard:
             fits, limit = False, Limit.MOVE  # a drain waits for the text that there is, and nobody else may check it
         else:
             fits = prefill.budget.admits(text, new, most, now, since=inf if placement.texts else self._admitted_at)
-            fits = fits or (not new and placement.find_refuge(text, staying))
+            if not (fits or new):
+                if placement.outgrows_home(text):  # even without lending, a standby checks what no other can
+                    staying = [each for each in self._helpers.up() if each.engine == engine]
+                fits = placement.find_refuge(text, staying)
         if fits and new:
             self._spend(text.entry.key, text, room, now)
             if helper is None:

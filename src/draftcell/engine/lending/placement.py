@@ -19,6 +19,7 @@ from draftcell.control.estimates.crowd import Flags, Floats, Ints
 from draftcell.engine.lending.guests import MOST_TEXTS
 from draftcell.engine.lending.helpers import NO_STOCK, Helper, Helpers
 from draftcell.engine.lending.last_hosts import LastHosts
+from draftcell.engine.prefill.budget import could_resume
 from draftcell.engine.prefill.cache import Space
 from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.prefill.text import CachedText
@@ -86,7 +87,7 @@ class Placement:
         self.unadmitted = np.zeros(MAX_SEATS, dtype=bool)
         self.engines = np.full(MAX_SEATS, NOBODY)  # of each unfinished session
         self.foreign = np.zeros(MAX_SEATS, dtype=bool)
-        self.passed_on = np.zeros(MAX_SEATS, dtype=bool)  # kept from the engine at home: foreign, or it has failed
+        self.passed_on = np.zeros(MAX_SEATS, dtype=bool)  # kept from the engine at home: foreign, too long, or failed
         self.on_trial: dict[int, Helper | None] = {}  # those with no token since it failed, and who has them
         self.swapped: set[int] = set()  # by their phones, for a reply that they had left. Nobody owes them haste.
         self.homeless = False  # some text has no host
@@ -110,6 +111,7 @@ class Placement:
         self._tries: dict[int, list[Helper]] = {}  # by newcomer, those that have declined it
         self._saved_prefill: dict[int, dict[int, int]] = {}  # by newcomer, on each verifier that it was offered to
         self._given_room = b""  # see `start_at_home`
+        self._outgrown: set[int] = set()  # seats whose replies resumed on a helper, and could never fit at home
         self._last_hosts = LastHosts()
         self._refuges: dict[bytes, Helper] = {}
         self._with_check: dict[int, int] = {}
@@ -161,7 +163,10 @@ class Placement:
     def bind(self, seat: int, engine: int) -> None:
         """The seat holds an unfinished session of that engine, or none."""
         self.engines[seat], self.foreign[seat] = engine, engine not in (NOBODY, self.prefill.engine)
-        self.passed_on[seat] = self.foreign[seat] or self._objectors.get(seat) == {HERE}
+        self.passed_on[seat] = self._never_at_home(seat) or self._objectors.get(seat) == {HERE}
+
+    def _never_at_home(self, seat: int) -> bool:
+        return bool(self.foreign[seat]) or seat in self._outgrown
 
     def needed_engines(self) -> set[int]:
         foreign = self.engines[self.foreign].tolist()
@@ -197,6 +202,20 @@ class Placement:
         self.prefill.close(text, now)
         return outgrows
 
+    def outgrows_home(self, text: CachedText) -> bool:
+        """Whether this server's cache could not hold all of a reply that resumes, even with nothing else in it."""
+        return not could_resume(self.prefill.budget.most(text), self.prefill.budget.longest_text)
+
+    def has_nowhere_to_resume(self, session: Session, now: float) -> bool:
+        """It began among larger caches than any that this cell reaches, so no room that is made for it would do."""
+        if not self.prefill.needed or session.id in self.seats or session.id in self.cached_at:
+            return False
+        text = self.open(session.id, session.head.request, session.engine)
+        size, helpers = text.prompt_tokens + text.longest, self._helpers.of_engine(session.engine)
+        at_home = (session.engine == self.prefill.engine or not helpers) and not self.outgrows_home(text)
+        self.prefill.close(text, now)
+        return not (at_home or any(could_resume(size, helper.longest_text) for helper in helpers))
+
     def saved_prefill(self, seat: int) -> int | None:
         """How much of a newcomer's prompt was cached already where she starts. None for any later call."""
         by_host = self._saved_prefill.pop(seat, None)
@@ -219,6 +238,9 @@ class Placement:
         alone_s = text.missing() / self.prefill.pace.tokens(1)  # so that among new ones the short go first
         text.deadline = now + (alone_s - ahead_s if new else PROMISED_RESUME_S - LONGEST_WAIT_S)
         helper = self._refuges.pop(text.entry.key, None)
+        if helper is not None and not new and self.outgrows_home(text):
+            self._outgrown.add(seat)
+            self.passed_on[seat] = True
         if new:
             cached_here = not (text.own_missing() or self.foreign[seat])
             stays = cached_here or text.entry.key in self.kept_home or text.entry.key == self._given_room
@@ -393,6 +415,7 @@ class Placement:
                 table.pop(seat, None)
             self.hopeless.pop(seat, None)
             self._saved_prefill.pop(seat, None)
+            self._outgrown.discard(seat)
             self.passed_on[seat] = self.foreign[seat]
             self.swapped.discard(seat)
             del self.texts[seat], self.seats[text.entry.key]
@@ -525,6 +548,7 @@ class Placement:
         if objects:
             self._objectors.setdefault(seat, set()).add(helper.name)
             self.on_trial.pop(seat, None)
+            self._outgrown.discard(seat)  # so that the engine at home may end it, if no other can answer
             self.passed_on[seat] = self.foreign[seat]
         if self.host[seat] == helper.number:
             self._unhost(seat)

@@ -38,6 +38,11 @@ class Expected(NamedTuple):
     until: float
 
 
+def could_resume(size: int, longest_text: int) -> bool:
+    """In a cache whose new texts may be that long. One that resumes may also have the part that is kept for it."""
+    return size <= longest_text * FULL_PART / NEW_PART
+
+
 class CacheBudget:
     """Owns the forecast of the cache's peak, and the room that neighbours count on if they fail."""
 

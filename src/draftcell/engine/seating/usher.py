@@ -57,6 +57,8 @@ class Usher(Clerk):
         Then it takes that of phones which have been silent for longer than a seat is usually kept.
         """
         phone = session.head.phone
+        if not new and self._scheduler.placement.has_nowhere_to_resume(session, now):
+            return Limit.CACHE  # nobody is turned away for it, and it goes on if a larger cache comes into reach
         while limit := self._guard.lacks(session.id, session.head.request, now, new, session.engine):
             if new or not (self.turn_away_newcomer(Limit.RESUMES, now) or self.free_overstayed(phone, now)):
                 return limit
