@@ -17,6 +17,7 @@ These known issues have no file here, and are recorded where they were found:
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [A right token was in no batch of a run's history](token-in-no-batch.md) | open, and not reproduced | the bench's checker |
 | [A stream of several choices can be cut between two of them](stream-of-several-choices-is-cut.md) | open | a tester of the clients and connectors |
 | [A full gateway's garbage collection stops its streams](collection-stops-a-full-gateway.md) | open | the gateway's benchmark |
 | [Riders with no drafter sit out batches that have room](riders-with-no-drafter-sit-out.md) | open | the benchmark beside `vllm serve` |
@@ -535,3 +536,4 @@ These known issues have no file here, and are recorded where they were found:
 | [A response could not be continued in a doubt, though nothing of its rider's had restarted](response-waits-in-a-doubt.md) | fixed | a tester of continued responses |
 | [A gateway refused good requests in four small ways, and hid a cell with no verifier](small-refusals-at-a-gateway.md) | fixed | a tester of outside services, and a tester of the riders' gateway |
 | [A Python client with plain prompts cut replies at the last model's stop strings](plain-prompts-keep-old-stop-strings.md) | fixed while a verifier of the reply's model is in reach, or the app has its `Saved` | a tester of the clients and connectors |
+| [A reply that moved to a station with a small cache, or none, never went on, and shut that station](resume-outgrows-the-stations-cache.md) | fixed | the check of the promises |
