@@ -92,9 +92,9 @@ async def apply_file(
         # A server obeys a revocation whatever else it lacks, so none may keep the others from it.
         if not (only_names and edition not in known and answering(answers)):
             await _try_out(admin, [servers[name] for name in answering(answers)], edition, answers)
-        if not known and UNKNOWN not in over and lineage:
-            why = "no server answers and the record store has no settings, so nothing shows what this would delete"
-            raise UserError(f"nothing was applied: {why}. Start a server, or add --over {UNKNOWN}")
+        if UNKNOWN not in over and (why := _unseen(file, known, answers, has_run=bool(lineage))):
+            advice = f"Start a server that has them, or add --over {UNKNOWN}"
+            raise UserError(f"nothing was applied: {why}, so nothing shows what this would delete. {advice}")
         if check:
             return 0
         try:
@@ -123,6 +123,16 @@ async def apply_file(
         joining = [each for each in fleet.servers if each.name not in listed and each.name not in without]
         answers = await _await_starts(fleet, joining, answers)
     return _report(fleet, edition, answers, without)
+
+
+def _unseen(file: FleetFile, known: list[Edition], answers: Answers, has_run: bool) -> str:
+    """Why silent servers may have settings that this edit would replace without having been compared with them."""
+    if has_run and not known:
+        return "no server answers and the record store has no settings"
+    seen = any(file.base in (each.id, *each.past) for each in known)
+    if file.base and not seen and len(answering(answers)) < len(answers):
+        return f"neither the record store nor a server that answers has the settings of edition {file.base}"
+    return ""
 
 
 async def _await_starts(fleet: Fleet, joining: list[ServerSettings], answers: Answers) -> Answers:

@@ -72,7 +72,14 @@ async def _recover_all(fleet: Fleet, cells: list[CellSettings], gone: list[str],
             waiting = {each.cell for each in reports if set(each.awaited).intersection((*gone, *unlisted))}
             for view in (view for view in overview(fleet, answers).cells if view.cell in holders):
                 down = ", ".join(name for name in holders[view.cell] if name in silent & silent_before)
-                if view.serving and view.cell not in waiting:
+                if view.missing and view.cell not in waiting and (unknown := _unknown(fleet, gone)):
+                    why = (
+                        f"it still waits for {', '.join(view.missing)}, and the fleet has no server named {unknown[0]}"
+                    )
+                    print(f"cell {view.cell}: {why}", file=sys.stderr)
+                    del holders[view.cell]
+                    done = False
+                elif view.serving and view.cell not in waiting:
                     outcome = "recovered" if view.cell in asked else "nothing to recover"
                     leader = f"{view.primary} leads epoch {view.epoch}, with {view.sessions:,} sessions"
                     print(f"cell {view.cell}: {outcome}; {leader}")
@@ -87,6 +94,11 @@ async def _recover_all(fleet: Fleet, cells: list[CellSettings], gone: list[str],
             await asyncio.gather(*calls)
             await asyncio.sleep(LOOK_EVERY_S if holders else 0)
     return done
+
+
+def _unknown(fleet: Fleet, names: list[str]) -> list[str]:
+    """Such a name may be a server's that has left the fleet file, or a slip."""
+    return [name for name in names if not fleet.server(name) and name not in fleet.removed]
 
 
 async def _removed(admin: AdminClient, fleet: Fleet, up: dict[str, ServerStatus], unlisted: set[str]) -> set[str]:

@@ -2,12 +2,15 @@
 
 import asyncio
 import sys
+from pathlib import Path
 
 from draftcell.admin.client import AbsentError, AdminClient, AdminError, ExpiredError, answering
 from draftcell.cli.options import LOCAL_FLEET, ONLY_ABSENT, FleetPath, named_server
-from draftcell.editions.current import current_fleet
+from draftcell.editions.current import current_fleet, running_edition
+from draftcell.editions.edition import FleetFile
+from draftcell.errors import UserError
 from draftcell.protocol.admin import ServerStatus
-from draftcell.settings import Fleet, ServerSettings
+from draftcell.settings import Fleet, ServerSettings, edition_number
 
 RELOAD_WITHIN_S = 300.0  # a large corpus is indexed first
 AT_ONCE = 8  # with a new password, each logs in to every member of etcd, which hashes slowly
@@ -30,6 +33,8 @@ def reload(*servers: str, fleet: FleetPath = LOCAL_FLEET) -> None:
     settings = current_fleet(fleet)
     chosen = [named_server(settings, name) for name in dict.fromkeys(servers)] or list(settings.servers)
     answers = asyncio.run(reload_all(settings, chosen))
+    if not servers:
+        answers |= asyncio.run(_reload_unlisted(fleet, settings, answering(answers)))
     for name, answer in answers.items():
         if isinstance(answer, AdminError):
             print(answer, file=sys.stderr)
@@ -39,8 +44,20 @@ def reload(*servers: str, fleet: FleetPath = LOCAL_FLEET) -> None:
     undone = [(name, each.text) for name, status in done.items() for each in status.concerns if each.undone]
     for name, text in undone:
         print(f"{name}: only in part: {text}", file=sys.stderr)
-    print(f"{len(done)} of {len(chosen)} servers reloaded")
-    sys.exit(1 if undone or len(done) + absent < len(chosen) else ONLY_ABSENT if absent else 0)
+    print(f"{len(done)} of {len(answers)} servers reloaded")
+    sys.exit(1 if undone or len(done) + absent < len(answers) else ONLY_ABSENT if absent else 0)
+
+
+async def _reload_unlisted(
+    path: Path, fleet: Fleet, up: dict[str, ServerStatus]
+) -> dict[str, ServerStatus | AdminError]:
+    """While the record store is down, the servers may know of a later edition, which may have more of them."""
+    if all(edition_number(status.edition) <= edition_number(fleet.edition) for status in up.values()):
+        return {}
+    if (edition := await running_edition(fleet)) is None:
+        raise UserError(f"the servers have later settings than {path}, which may list others, so run this again")
+    later = FleetFile(path).fleet(edition)
+    return await reload_all(later, [server for server in later.servers if server.name not in up])
 
 
 async def reload_all(

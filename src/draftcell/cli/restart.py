@@ -1,6 +1,7 @@
 """`draftcell restart`"""
 
 import asyncio
+import errno
 import sys
 import time
 import zlib
@@ -19,6 +20,7 @@ from draftcell.editions.current import current_fleet
 from draftcell.editions.edition import by_whom
 from draftcell.errors import UserError
 from draftcell.net.credentials import Credentials
+from draftcell.protocol.limits import PROMISED_RESUME_S
 from draftcell.records.client import opened
 from draftcell.records.lineage import decoded
 from draftcell.records.store import RESTART, Store, StoreError
@@ -60,7 +62,7 @@ def restart(
 
     Servers that are dead or drained are passed over. It exits with 1 as soon as a group is not whole again in time.
     Run it again, from any machine, and it goes on with the servers that are left.
-    It exits with 3 if it passed over a server that gave no answer in time, since that one may still be running.
+    It exits with 3 if it passed over a server that could not be reached, since that one may still be running.
 
     Examples: `draftcell restart --fleet fleet.toml`, `draftcell restart north south --fleet fleet.toml`
 
@@ -77,7 +79,23 @@ def restart(
     """
     settings = current_fleet(fleet)
     chosen, excused = ([named_server(settings, name).name for name in each] for each in (servers, without or ()))
-    sys.exit(asyncio.run(roll(settings, chosen, excused, afresh, timeout_s, fleet)))
+    code = asyncio.run(roll(settings, chosen, excused, afresh, timeout_s, fleet))
+    if code != 1 and (dark := asyncio.run(_dark_cells(settings))):
+        print(f"these cells are not served, as `draftcell status` explains: {some(dark)}", file=sys.stderr)
+        code = 1
+    sys.exit(code)
+
+
+async def _dark_cells(fleet: Fleet) -> list[str]:
+    """Those that stay so for longer than a failover takes."""
+    dark, until = {cell.id for cell in fleet.cells}, time.monotonic() + PROMISED_RESUME_S
+    async with AdminClient(fleet) as admin:
+        while True:
+            seen = overview(fleet, await admin.statuses(fleet.servers))
+            dark -= {view.cell for view in seen.cells if view.serving}
+            if not dark or time.monotonic() > until:
+                return [str(cell) for cell in sorted(dark)]
+            await asyncio.sleep(LOOK_EVERY_S)
 
 
 async def roll(
@@ -101,6 +119,11 @@ async def roll(
             why = str(error)
     print(f"stopped: {why}", "Run this again to go on with the servers that are left.", sep="\n", file=sys.stderr)
     return 1
+
+
+def _is_dead(error: AdminError) -> bool:
+    """Only its own machine's refusal of the connection shows that a server is not running."""
+    return getattr(error.__cause__, "errno", None) == errno.ECONNREFUSED
 
 
 class Roll:
@@ -158,7 +181,7 @@ class Roll:
         await self._save()
         self._say(f"{len(self._back)} restarted" + f"; passed over {some(passed)}" * bool(passed))
         errors = (self._answers[name] for name in passed if name not in self._without)
-        if silent := [str(e) for e in errors if isinstance(e, AdminError) and isinstance(e.__cause__, TimeoutError)]:
+        if silent := [str(error) for error in errors if isinstance(error, AdminError) and not _is_dead(error)]:
             self._say(f"these may only be paused or cut off, so restart them when they return: {some(silent)}")
         return ONLY_ABSENT if silent else 0
 

@@ -45,7 +45,7 @@ async def fleet_in_force(path: Path, trusting: bool = False, naming_stations: bo
             trouble = error
     fleet = file.fleet(Edition(file.shared))
     if naming_stations and any(cell.station is None for cell in fleet.cells):
-        if (running := await _running_edition(fleet)) is not None:
+        if (running := await running_edition(fleet)) is not None:
             return file.fleet(running)
         if file.applied:
             raise UserError(f"the stations' names cannot be had from the record store, and no server in {path} answers")
@@ -54,7 +54,7 @@ async def fleet_in_force(path: Path, trusting: bool = False, naming_stations: bo
     return fleet
 
 
-async def _running_edition(fleet: Fleet) -> Edition | None:
+async def running_edition(fleet: Fleet) -> Edition | None:
     """The latest that any server has."""
     async with AdminClient(fleet) as admin:
         up = answering(await admin.statuses(fleet.servers))

@@ -6,6 +6,8 @@ import re
 from base64 import b64encode
 from binascii import unhexlify
 from collections.abc import Mapping
+from contextlib import suppress
+from hashlib import sha256
 from math import inf
 from pathlib import Path
 
@@ -15,7 +17,7 @@ from draftcell.net.tls import client_context
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.protocol.erasures import ERASURE_BYTES
 from draftcell.records.etcd_connections import Connections
-from draftcell.records.etcd_member import SILENT, EtcdCredentials, EtcdMember, Range, Transaction
+from draftcell.records.etcd_member import SILENT, WRONG_PASSWORD, EtcdCredentials, EtcdMember, Range, Transaction
 from draftcell.records.pacing import StorePace
 from draftcell.records.store import (
     ANSWER_WITHIN_S,
@@ -39,6 +41,7 @@ CELLS_A_CALL = 100  # etcd takes 128 steps in a transaction
 NAMES = {LINEAGE: "lineage", SERVERS: "servers", ERASURE_SUMS: "erasures/sums"}
 NAMES |= {EDITION: "settings", RESTART: "restart", SOUGHT: "sought"}
 # etcd keeps every old value until it is told not to, and takes no writes past 2 GiB. An erasure leaves about 4 kB.
+COLD_TRIES = 4  # more, for new credentials, which need a connection and a login that the old ones do not
 REVISIONS_KEPT, COMPACT_EVERY = 50_000, 500
 MOST_REVISIONS = 200_000  # with more, nobody is compacting them in time
 ERASURE_KEY = re.compile(rb"erasures/([0-9a-f]{%d})\Z" % (2 * ERASURE_BYTES))
@@ -58,6 +61,7 @@ class EtcdStore(Store):
         self._preferred = self._number = number
         self._prefix = settings.prefix
         self._settings = settings
+        self._files = _files_digest(settings)
         credentials = _credentials(settings)
         self.certificate_ends_at = shown_chain_ends(settings.tls)
         self._connections = Connections(settings.etcd)
@@ -73,7 +77,12 @@ class EtcdStore(Store):
 
     async def reload(self, settings: RecordSettings) -> None:
         """Cells run on without etcd, so settings that it refuses would otherwise show only at the next failover."""
+        files = _files_digest(settings)
         credentials, ends_at = _credentials(settings), shown_chain_ends(settings.tls)
+        if (settings, files) == (self._settings, self._files):  # a slow etcd must not refuse an edit of other settings
+            for member in self._members:
+                member.use(credentials, member.token_for(credentials))
+            return
         moving = settings.etcd != self._settings.etcd
         elsewhere = {*settings.etcd}.isdisjoint(self._settings.etcd)
         connections = Connections(settings.etcd) if elsewhere else self._connections
@@ -81,8 +90,11 @@ class EtcdStore(Store):
         spare = [EtcdMember(connections, self._pace, url, credentials, tokens.get(url, "")) for url in settings.etcd]
         try:
             before, after = await asyncio.gather(self.survey(patient=False), self._survey(spare, patient=False))
+            for _ in range(COLD_TRIES if _clusters(before) else 0):
+                if set(after.values()) == {SILENT}:
+                    after = await self._survey(spare, patient=False)
             _check_change(before, after, moving)
-            self._settings, self.certificate_ends_at = settings, ends_at
+            self._settings, self._files, self.certificate_ends_at = settings, files, ends_at
             if moving:
                 connections.keep_to(settings.etcd)
                 self._members, spare, self._preferred = spare, self._members, self._number
@@ -273,13 +285,19 @@ def _put(key: str, value: bytes = b"") -> object:
 
 
 def _check_change(old: dict[str, Identity | str], new: dict[str, Identity | str], moving: bool) -> None:
-    """Anything will do in the place of a store that does not answer."""
-    before, after = ({each.cluster for each in side.values() if isinstance(each, Identity)} for side in (old, new))
+    """Anything will do in the place of a store that does not answer, but for a password that etcd has refused."""
+    before, after = _clusters(old), _clusters(new)
     if before and not after:
         changed = "URLs" if moving else "certificates and password"
         raise UserError(f"records: etcd takes the old {changed}, but not the new: {new.popitem()[1]}")
+    if not after and WRONG_PASSWORD in new.values():
+        raise UserError(f"records: etcd answers, but {WRONG_PASSWORD}")
     if moving and before and after - before:
         raise UserError("records.etcd: this is another cluster, and the old one still answers. Stop that one first")
+
+
+def _clusters(found: dict[str, Identity | str]) -> set[str]:
+    return {each.cluster for each in found.values() if isinstance(each, Identity)}
 
 
 def _most_are_other(reasons: dict[int, str], members: int) -> bool:
@@ -304,6 +322,15 @@ def _reading(reply: Transaction, at: int = 1) -> Reading:
 def _credentials(settings: RecordSettings) -> EtcdCredentials:
     usual = TlsSettings() if any(url.startswith("https:") for url in settings.etcd) else None
     return EtcdCredentials(client_context(settings.tls or usual, identify=True), _account(settings))
+
+
+def _files_digest(settings: RecordSettings) -> bytes:
+    """Of the certificates and the password. One that cannot be read is reported as it is loaded."""
+    tls, digest = settings.tls or TlsSettings(), sha256()
+    for name in filter(None, (tls.ca, tls.cert, tls.key, settings.password_file)):
+        with suppress(OSError):
+            digest.update(sha256(Path(name).read_bytes()).digest())
+    return digest.digest()
 
 
 def _account(settings: RecordSettings) -> dict[str, str] | None:

@@ -31,13 +31,14 @@ ANOTHER_ERA = "every connection to it was lost since this was decided"
 SILENT = "no answer in time"
 UNAVAILABLE = "HTTP 503"  # as in an election
 OWN_CLIENT = "its JSON gateway cannot reach it. If that lasts, etcd's certificate needs clientAuth beside serverAuth"
+WRONG_PASSWORD = "it does not accept records.user with the password in records.password_file"
 # What etcd says, and what to do about it. The first that matches is used.
 CAUSES = {
     "HTTP 404": "it has no JSON gateway there. Name etcd's client port (2379 by default), and not its peer port. "
     "If etcd 3.4 reads a config file, set enable-grpc-gateway: true in it",
     "HTTP 421": "it answers 421 to this host name. Add the name to its --host-whitelist, or use one that is there",
     "user name is empty": "it has authentication on: set records.user and records.password_file",
-    "authentication failed": "it does not accept records.user with the password in records.password_file",
+    "authentication failed": WRONG_PASSWORD,
     "authentication is not enabled": "it has authentication off: remove records.user",
     "permission denied": "records.user needs a role that can read and write every key under records.prefix",
     "database space exceeded": "it is over its quota: compact and defragment it, then disarm its alarm",

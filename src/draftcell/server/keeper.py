@@ -25,7 +25,7 @@ from draftcell.server import own_file
 from draftcell.server.config import Config, Launch
 from draftcell.server.later import Deny, EditionProgress, EditionQuestion, LaterEditions
 from draftcell.server.outgoing import Outgoing, OutgoingFile
-from draftcell.server.preflight import check_program, check_start
+from draftcell.server.preflight import check_credentials, check_program, check_start
 from draftcell.server.reload import needs_restart, until_restart
 from draftcell.server.signals import Signals
 from draftcell.server.store_copy import StoreCopy
@@ -168,7 +168,8 @@ class Keeper:
         if order == "restart":
             await check_program()
             file = await self._read_file()
-            await check_start(self._config, file.fleet(self._to_run(file)))
+            await check_start(self._config, fleet := file.fleet(self._to_run(file)))
+            await check_credentials(self._config, fleet)
             await self._restart_unless_needed()
             return ""
         if order == "check":

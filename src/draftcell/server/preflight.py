@@ -12,15 +12,35 @@ from draftcell.models.plugin.find import loading
 from draftcell.models.standin.recording import load_recording
 from draftcell.models.vllm.process import check_python, find_python
 from draftcell.net.gate import listening_socket
+from draftcell.records.client import opened
+from draftcell.records.store import Identity
 from draftcell.server.config import Config, check_config
 from draftcell.server.errands import run_errand
+from draftcell.server.reload import check_rotation
 from draftcell.settings import PORTS, Fleet, ModelSettings
+
+STORE_TRIES = 5  # since a distant etcd may need several for a new connection and a login
 
 
 async def check_program() -> None:
     """A server of a newer release would shut all the others out of the store."""
     if (said := (await run_errand("draftcell", "--version")).decode().strip()) != __version__:
         raise UserError(f"it runs {__version__}, but what is installed says: {said}. A new release needs `upgrade`")
+
+
+async def check_credentials(config: Config, fleet: Fleet) -> None:
+    """A restart takes the files on disk, even those that a reload has refused. The others must still accept it."""
+    check_rotation(
+        config.security, config.security.read_again(fleet, (fleet.server(config.server.name) or config.server).host)
+    )
+    if not fleet.records.etcd:
+        return
+    async with opened(fleet.records) as store:
+        for _ in range(STORE_TRIES):
+            found = await store.survey(patient=False)
+            if any(isinstance(each, Identity) for each in found.values()):
+                return
+    raise UserError(f"with the files on its disk, it would not reach etcd: {found.popitem()[1]}")
 
 
 async def check_start(config: Config, fleet: Fleet) -> None:

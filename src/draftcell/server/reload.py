@@ -41,7 +41,7 @@ class Reloader:
         node, before = self._node, self._node.resources.fleet
         await asyncio.to_thread(_prepare, fleet)
         newer = self._security.read_again(fleet, (fleet.server(node.me.name) or self._me).host)
-        self._check_rotation(newer)
+        check_rotation(self._security, newer)
         use_corpus = await self._corpus.prepare(fleet.corpus)
         use_provider = await self._provider.prepare(fleet.riders)
         await self._store.reload(fleet.records)
@@ -67,13 +67,14 @@ class Reloader:
         own = resources.model, resources.verifier.tokenizer, self._phones.files, resources.lender.engine.pilot
         resources.listener.directory = Directory(resources.fleet, self._me.name, *own, resources.lender.engine.wording)
 
-    def _check_rotation(self, newer: Security) -> None:
-        """Servers reload one by one, so those that have and those that have not must accept each other's tokens."""
-        old, new = self._security.credentials, newer.credentials
-        if not old.accepts_tokens_of(new):
-            raise UserError("secret_file: list a new secret in other_secret_files first, and reload every server")
-        if not new.accepts_tokens_of(old):
-            raise UserError("other_secret_files: keep the old secret here until every server signs with the new one")
+
+def check_rotation(running: Security, newer: Security) -> None:
+    """Servers reload one by one, so those that have and those that have not must accept each other's tokens."""
+    old, new = running.credentials, newer.credentials
+    if not old.accepts_tokens_of(new):
+        raise UserError("secret_file: list a new secret in other_secret_files first, and reload every server")
+    if not new.accepts_tokens_of(old):
+        raise UserError("other_secret_files: keep the old secret here until every server signs with the new one")
 
 
 def _prepare(fleet: Fleet) -> None:
