@@ -17,6 +17,7 @@ These known issues have no file here, and are recorded where they were found:
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [`apply` deleted saved sessions with no `--deleting`](apply-deleted-sessions-unasked.md) | partly fixed | a tester of the operator's tools |
 | [A right token was in no batch of a run's history](token-in-no-batch.md) | open, and not reproduced | the bench's checker |
 | [A stream of several choices can be cut between two of them](stream-of-several-choices-is-cut.md) | open | a tester of the clients and connectors |
 | [A full gateway's garbage collection stops its streams](collection-stops-a-full-gateway.md) | open | the gateway's benchmark |
@@ -76,6 +77,8 @@ These known issues have no file here, and are recorded where they were found:
 | [Servers that an operator gave up can go on serving](given-up-servers-go-on.md) | impossible | reading `recover --without` |
 | [A cell that has not heard of a longer retention expires text by the old one](longer-retention-unheard.md) | impossible | reading the rules of expiry |
 | [vLLM in fp32 on a CPU can pick another token at a near tie](vllm-near-ties.md) | open | the trial of logits at a start |
+| [`restart` rolled a refused etcd password through the fleet](restart-spread-a-refused-password.md) | fixed | a tester of the operator's tools |
+| [Three commands exited with 0 with their job undone](commands-said-done-too-soon.md) | fixed | a tester of the operator's tools |
 | [The notice went on waiting for a server that was back](notice-waits-for-a-server-that-is-back.md) | fixed | a trial of another wait |
 | [Small faults in the lab's commands and the install](faults-in-the-tools.md) | fixed | testers of the operator's tools and of outside services |
 | [One batch that a collector refused stopped all later spans](refused-batch-stopped-all-spans.md) | fixed | a tester of outside services |
