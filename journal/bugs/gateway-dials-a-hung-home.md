@@ -14,7 +14,9 @@ Each new phone of the gateway dialled the cell's home first, and waited as long 
 
 ## The fix
 
-New phones begin with the primary that the last one found, and a station's gateway gives a silent server a second. Those riders then went on after 1.9 to 2.4 s. The gateway's own phones had the same wait, so `/health` was 503 meanwhile. They now dial likewise.
+New phones begin with the primary that the last one found, and a station's gateway gives a silent server a second. Those riders then went on after 1.9 to 2.4 s.
+
+The first `/health` after the hang is still 503, since the gateway's own idle phone takes 4 s to find the new primary, and a check waits for 3. The next is 200. I guessed that this phone was waiting as a radio would, and had it dial as a wired one. Both took 4.0 s, so that was undone.
 
 ## The test
 

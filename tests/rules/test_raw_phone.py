@@ -271,3 +271,17 @@ def test_the_first_of_several_choices_needs_room_for_all_and_is_free_if_it_is_re
     assert cell.ask(asking()) == ADMITTED
     assert ask(3) == "hourly_requests"
     assert ask(2) == ADMITTED
+
+
+def test_a_request_that_waits_for_its_riders_seat_is_not_moderated_meanwhile():
+    def ask(number, request):
+        cell.probe = Probe(cell.sim)
+        cell.probe.send(wire.Proxy(number, False))
+        cell.probe.send(wire.Ask(1, request))
+        return cell.answer()
+
+    cell = Cell(moderation=SERVICE)
+    assert ask(1, asking(max_tokens=3000)) == ADMITTED
+    ask(2, asking("A title?"))
+    assert cell.probe.all(wire.Refuse)[0].reason == wire.SEAT_IN_USE
+    assert len(cell.service.texts) == 1

@@ -247,7 +247,7 @@ class Phones:
     def drafts_with_a_model(self) -> bool:
         return self.drafter not in (STAND_IN, "none") and not is_table(self.drafter)
 
-    def client(self, number: int = 0, staff: bool = False, remember: bool = False, wired: bool = False) -> Client:
+    def client(self, number: int = 0, staff: bool = False, remember: bool = False) -> Client:
         """Call inside the event loop. With a token file, `number` picks the token.
 
         Say `remember` if a later run may repeat its requests. Without a token file, that run has another name.
@@ -256,7 +256,7 @@ class Phones:
             drafter = self._new_drafter(number)
         except ValueError as error:
             raise UserError(str(error)) from None
-        return self._client(self._credential(number, staff), drafter, remember and self.tokens is not None, wired)
+        return self._client(self._credential(number, staff), drafter, remember and self.tokens is not None)
 
     def riders_client(self, credential: str | TokenSource) -> Client:
         """For a rider who calls a station's gateway. It drafts nothing, since that would use the station's cores."""

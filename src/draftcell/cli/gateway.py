@@ -127,8 +127,7 @@ def gateway(
     prepare()
 
     async def run() -> None:
-        own_phone = partial(source.client, wired=riders)  # at a station, it need not wait long for a server that hangs
-        pool = PhonePool(own_phone, count, queue, options.patience_s)
+        pool = PhonePool(source.client, count, queue, options.patience_s)
         stop, drain = stop_signal(signal.SIGINT), stop_signal(signal.SIGTERM)
         app = Gateway(
             pool,
@@ -141,7 +140,7 @@ def gateway(
             one_rider=source.tokens is not None and len(source.tokens) == 1 and not riders,
             riders=partial(Riders, source.riders_client, options.patience_s, linked=source.follow) if riders else None,
             aliases=model_alias or (),
-            staff=PhonePool(partial(own_phone, staff=True), staff_phones, queue, options.patience_s)
+            staff=PhonePool(partial(source.client, staff=True), staff_phones, queue, options.patience_s)
             if staff_phones
             else None,
         )

@@ -58,6 +58,8 @@ class Asking(Clerk):
             return
         phone = connection.phone
         self._scheduler.scribe.named(connection, name := self._composer.session_id(phone, request))
+        if self._usher.gives_way(connection, ask.ticket, self._table.get(name), now):  # before it is vetted or judged
+            return
         known = phone in self._seats.by_phone or self._table.get(name)
         engine = self._engines.choose(connection.tokenizer)
         if not known:

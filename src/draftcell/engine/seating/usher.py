@@ -77,8 +77,8 @@ class Usher(Clerk):
             self._answers.refuse(connection, ticket, (wait_s, TOO_OFTEN), now)
         return wait_s > 0
 
-    def contested(self, connection: PhoneConnection, ticket: int, session: Session | None, now: float) -> bool:
-        """True if the request must give way to the one in the seat, or may be older. The link has then been told."""
+    def gives_way(self, connection: PhoneConnection, ticket: int, session: Session | None, now: float) -> bool:
+        """True if another of its rider's proxies keeps the seat. The link has then been told."""
         seat = self._seats.by_phone.get(connection.phone)
         holder = seat and self._holder(seat, connection)
         if not seat or not holder:
@@ -86,11 +86,17 @@ class Usher(Clerk):
         claim = self._desk.proxies.claim(connection, holder, same_reply=session is seat.session)
         if claim is Claim.WAIT:
             self._answers.wait_for_seat(connection, ticket, holder, now)
-            return True
-        if claim is Claim.GIVE_UP:
+        elif claim is Claim.GIVE_UP:
             self._answers.end_stream(connection, ticket)
+        return claim in (Claim.WAIT, Claim.GIVE_UP)
+
+    def contested(self, connection: PhoneConnection, ticket: int, session: Session | None, now: float) -> bool:
+        """True if the request must give way to the one in the seat, or may be older. The link has then been told."""
+        if self.gives_way(connection, ticket, session, now):
             return True
-        if self._contests.wins(connection, ticket, seat, holder):
+        seat = self._seats.by_phone.get(connection.phone)
+        holder = seat and self._holder(seat, connection)
+        if not seat or not holder or self._contests.wins(connection, ticket, seat, holder):
             return False
         self._answers.ask_again(seat, connection, ticket, session, OTHER_LINK)
         connection.account.refused(PHONE_TRIP_S, now)  # each answer sets off another request, perhaps on several links
