@@ -55,6 +55,17 @@ def test_every_promise_holds_through_a_blackout(monkeypatch, dark_s, meanwhile, 
     sim.conclude()
 
 
+def test_a_primary_that_starts_in_a_long_blackout_keeps_every_riders_seat(monkeypatch):
+    sim = settled(monkeypatch)
+    repair = sim.faults.inject("dead_air")
+    sim.faults.inject("kill")
+    sim.run_for(22)
+    assert len(sim.primary().node.cells[0].service.scheduler.seats) == PHONES
+    repair()
+    sim.run_for(6)
+    sim.conclude()
+
+
 @pytest.mark.parametrize("dark_s", [2.4, 5.5, 7])
 def test_a_blackout_of_every_phone_does_not_move_the_cell(monkeypatch, dark_s):
     sim = settled(monkeypatch, 60, {"count": 8})

@@ -45,6 +45,7 @@ class Seats:
         self._returning: list[str] = []
         self._lost: dict[Seat, float] = {}  # as of the last review
         self._crowd_back_at = -inf
+        self._began_at = inf  # to serve
         self._stood_s: dict[tuple[Seat, float], float] = {}  # what the clock has not counted towards each `until`
         self._inherited = table.inherited
 
@@ -55,9 +56,12 @@ class Seats:
         """When a whole crowd is silent, the radio is down. Nobody is asking for their seats, so they keep them.
 
         They go before their sessions are due to expire, since a seat would keep the text for longer.
+        A new primary that has yet to hear any phone counts the silence from when it began to serve.
         """
+        self._began_at = min(self._began_at, now)
         self.silent = now - self.heard_at > SILENT_S
-        if self.silent and now - self.heard_at < min(LONGEST_EXCUSE_S, retention_s / 2):
+        silent_s = now - max(self.heard_at, self._began_at)
+        if SILENT_S < silent_s < min(LONGEST_EXCUSE_S, retention_s / 2):
             seats = self.by_phone.values()
             if sum(seat.connection is not None or seat.lost_at is not None for seat in seats) > CROWD:
                 keys = ((seat, seat.until) for seat in seats if seat.state is not STARTING)
