@@ -77,6 +77,7 @@ These known issues have no file here, and are recorded where they were found:
 | [Servers that an operator gave up can go on serving](given-up-servers-go-on.md) | impossible | reading `recover --without` |
 | [A cell that has not heard of a longer retention expires text by the old one](longer-retention-unheard.md) | impossible | reading the rules of expiry |
 | [vLLM in fp32 on a CPU can pick another token at a near tie](vllm-near-ties.md) | open | the trial of logits at a start |
+| [A primary that started in a radio dropout gave riders' places away](new-primary-in-a-radio-dropout.md) | fixed | the check of the promises |
 | [`restart` rolled a refused etcd password through the fleet](restart-spread-a-refused-password.md) | fixed | a tester of the operator's tools |
 | [Three commands exited with 0 with their job undone](commands-said-done-too-soon.md) | fixed | a tester of the operator's tools |
 | [The notice went on waiting for a server that was back](notice-waits-for-a-server-that-is-back.md) | fixed | a trial of another wait |
