@@ -2,6 +2,7 @@ import asyncio
 import gc
 import os
 from contextlib import ExitStack
+from itertools import count
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -11,6 +12,7 @@ from draftcell.cli.main import GC_THRESHOLDS
 from draftcell.models.load import SPIN_COUNT
 
 pytest_plugins = ["warm"]
+FOLDERS = count()
 
 # A server sets this before it imports torch, but a test may import torch first.
 os.environ.setdefault("GOMP_SPINCOUNT", SPIN_COUNT)
@@ -42,6 +44,13 @@ def pytest_runtest_call(item):
 def runner():
     with asyncio.Runner() as runner:
         yield runner
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    """pytest reuses the name of a folder that it has deleted, but models and recordings are cached by their paths."""
+    (folder := tmp_path / str(next(FOLDERS))).mkdir()
+    return folder
 
 
 @pytest.fixture(autouse=True)
