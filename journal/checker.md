@@ -82,7 +82,7 @@ the report, with 32,000 violations, were the same to the byte. The tests put eve
 | `leave`, `move` | `phone`; for a move, the new `cell` |
 | `shares` | `cell`, `epoch`, `set` (phone to new share) |
 | `batch` | `server`, `end`, `sequences`, `drafted`. With a cache, `cached` and `jobs`, each `[session or prefix, tokens prefilled, position checked or null, tokens yielded]`. |
-| `fault`, `repair` | `kind`, `target`, `cell`, `server`, or else `kind`, `servers`; for a fault, the cells that it `leads` |
+| `fault`, `repair` | `kind`, `target`, `cell`, `server`, or else `kind`, `servers`; for a fault, the cells that it `leads`, and those that it only `backs` as a standby or the reserve |
 | `lead` | In a simulated change of model: `cell`, and the other servers that are `alike` in having its primary's model |
 | `read`, `stored` | `cell`; then each `session` and its saved `tokens`, or `gone` |
 | `load` | `late_p50_ms`, `late_p99_ms`, `late_max_ms` |

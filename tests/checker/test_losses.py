@@ -1,4 +1,4 @@
-"""A loss beyond those that a narrow pool keeps room for earns every cell 5 s, and nothing else does."""
+"""A loss beyond those that a narrow pool keeps room for earns 5 s, unless the cell has lost only its standbys."""
 
 import pytest
 from checker.test_checker import SCENARIO, in_order, report, stalled
@@ -10,8 +10,12 @@ POOL = {"servers": 5, "lend": True, "verifier": CACHED}
 ONE_ROOM = [{"server": server, "zone": "north"} for server in (3, 4)]
 
 
-def lost(at_s, *servers, kind="kill", until_s=20.2):
-    return [FaultEvent(at_s, kind, servers=servers), RepairEvent(until_s, kind, servers=servers)]
+def lost(at_s, *servers, kind="kill", until_s=20.2, backs=()):
+    return [FaultEvent(at_s, kind, servers=servers, backs=list(backs)), RepairEvent(until_s, kind, servers=servers)]
+
+
+def aimed(at_s, server, kind="kill", target="standby", cell=0):
+    return [FaultEvent(at_s, kind, target, cell, server), RepairEvent(20.2, kind, target, cell, server)]
 
 
 def late(history, **keys):
@@ -34,6 +38,15 @@ def late(history, **keys):
         ("the second is only a disk", lost(1, 3) + lost(5.1, 4, kind="slow_disk"), {}, False),
         ("both are of one zone", lost(5.1, 3, 4), {"stations": ONE_ROOM}, False),
         ("one has no verifier", lost(5.1, 3, 4), {"stations": [{"server": 3, "verifier": {"absent": True}}]}, False),
+        ("both standbys", lost(5.1, 1, 2, backs=[0]), {}, False),
+        ("both standbys and the reserve", lost(5.1, 1, 2, 3, backs=[0]), {}, False),
+        ("one standby after the other", aimed(1, 1) + aimed(5.1, 2), {}, False),
+        ("both standbys are paused", aimed(5.1, 1, "pause") + aimed(5.1, 2, "pause"), {}, False),
+        ("both standbys, after a slow disk", lost(1, 4, kind="slow_disk") + lost(5.1, 1, 2, backs=[0]), {}, False),
+        ("both standbys of another cell", lost(5.1, 3, 4, backs=[2]), {}, True),
+        ("a standby, and then a helper", aimed(1, 1) + lost(5.1, 4), {}, True),
+        ("a helper, and then a standby", lost(1, 4) + aimed(5.1, 1), {}, True),
+        ("the first was etcd's leader", aimed(1, 3, "etcd_leader") + lost(5.1, 4), {}, False),
         ("the pool is wide", lost(5.1, 3, 4), {"servers": 9}, False),
         ("there is no pool", lost(5.1, 3, 4), {"lend": False}, False),
         ("there are no caches", lost(5.1, 3, 4), {"verifier": SCENARIO["verifier"]}, False),

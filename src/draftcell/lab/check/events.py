@@ -133,6 +133,7 @@ class Change(Base):
     server: int | None = None
     leads: list[int] = []  # for a fault, the cells whose primary it struck
     servers: tuple[int, ...] = ()
+    backs: list[int] = []  # for a fault, the cells in which it struck nothing but standbys and the reserve
 
     def __post_init__(self) -> None:
         if not self.servers and (self.cell is None or not self.target):
@@ -140,6 +141,9 @@ class Change(Base):
 
     def befalls(self, server: int) -> bool:
         return server == self.server or server in self.servers or (self.kind in KILLS_ALL and not self.servers)
+
+    def strikes_only_backers_of(self, cell: int) -> bool:
+        return cell in self.backs or (self.target == "standby" and cell == self.cell)
 
 
 class FaultEvent(Change):

@@ -3,7 +3,7 @@
 A wait may end up to 5 s after a fault of its primary, unless it had passed 2 s when the fault came. That covers a wait
 in progress at the fault or begun within 0.25 s of it, and the one that ends with the session's first new token from a
 later epoch: a primary that wakes loses nothing by sending what it has saved. A move is such a fault for its rider.
-So, for every cell, is a loss beyond those that its pool keeps room for (`losses`).
+So is a loss beyond those that the pool keeps room for, unless the cell has lost only its standbys (`losses`).
 """
 
 from collections import Counter, defaultdict
@@ -97,10 +97,9 @@ class Waits:
             earns_time = outage.earns_time or (cell in others and fault.kind not in HARMLESS)
             powered = bool(fault.servers) and cell not in fault.leads
             strokes[cell] = Stroke(outage, earns_time, self._epochs.get(cell, 0), powered)
-        if self._losses.beyond_the_room(fault, unrepaired):
-            for cell in self._cells:
-                if cell not in strokes or not strokes[cell].earns_time:
-                    strokes[cell] = Stroke(outage, True, self._epochs.get(cell, 0), powered=True)
+        for cell in self._losses.cells_given_time(fault, unrepaired):
+            if cell not in strokes or not strokes[cell].earns_time:
+                strokes[cell] = Stroke(outage, True, self._epochs.get(cell, 0), powered=True)
         for cell, stroke in strokes.items():
             self._by_cell[cell].append(stroke)
 

@@ -4,6 +4,7 @@ import asyncio
 import random
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
@@ -16,12 +17,14 @@ from draftcell.lab.cluster.leads import CellLeader
 from draftcell.lab.faults.kinds import Damage
 from draftcell.lab.faults.records import named_primary
 from draftcell.lab.scenario.spec import NOT_OF_SERVERS, Fault, Scenario
-from draftcell.lab.scenario.struck import cells_struck
+from draftcell.lab.scenario.struck import cells_backed, cells_struck
 from draftcell.ports import Clock
 
 ROLLBACK_S = 6.0  # a copy is begun this long before its fault, so that it is at least 5 s old
 AIM_WITHIN_S = 10.0
 WITHOUT_SERVER = {"power_cut", *NOT_OF_SERVERS}
+
+Backers = dict[int, list[str]]  # each cell's standbys and reserve
 
 
 class FaultSchedule:
@@ -67,7 +70,9 @@ class FaultSchedule:
             return
         leads, servers = await self._aim(faults)
         primaries = await self._primaries(leads)
-        await asyncio.gather(*map(self._strike, faults, servers, copies, [primaries] * len(faults)))
+        backers = {cell: _backers(lead) for cell, lead in leads.items()}
+        strike = partial(self._strike, primaries=primaries, backers=backers)
+        await asyncio.gather(*map(strike, faults, servers, copies))
 
     async def _primaries(self, leads: dict[int, CellLeader]) -> dict[int, str]:
         """Who leads each cell. A busy server may not have said so in time, and then the cell's record tells."""
@@ -110,10 +115,10 @@ class FaultSchedule:
             await asyncio.sleep(0.05)
 
     async def _strike(
-        self, fault: Fault, server: str | None, copies: dict[str, Path], primaries: dict[int, str]
+        self, fault: Fault, server: str | None, copies: dict[str, Path], primaries: dict[int, str], backers: Backers
     ) -> None:
         if fault.servers:
-            await self._strike_servers(fault, fault.servers, copies, primaries)
+            await self._strike_servers(fault, fault.servers, copies, primaries, backers)
             return
         if server is None and fault.kind not in WITHOUT_SERVER:
             self._say(f"{fault.kind} is left out: cell {fault.cell} has no {fault.target}")
@@ -125,18 +130,24 @@ class FaultSchedule:
         led = sorted(cell for cell, name in primaries.items() if alone and name == server)
         what = f"{fault.kind} of {server}, the {fault.target}" if alone else fault.kind
         struck = self._clock.time()
-        self._history.add(struck, "fault", **keys, leads=led)
+        self._history.add(struck, "fault", **keys, leads=led, backs=cells_backed([server], backers))
         self._say(f"{what} in cell {fault.cell}")
         self._history.add(await self._hold(fault, server, copies, struck), "repair", **keys)
         self._say(f"{fault.kind} is over")
 
     async def _strike_servers(
-        self, fault: Fault, numbers: tuple[int, ...], copies: dict[str, Path], primaries: dict[int, str]
+        self,
+        fault: Fault,
+        numbers: tuple[int, ...],
+        copies: dict[str, Path],
+        primaries: dict[int, str],
+        backers: Backers,
     ) -> None:
         names, struck = [f"s{number}" for number in numbers], self._clock.time()
         up = [name for name, server in self._cluster.servers.items() if server.running]
         led = cells_struck(self._cluster.fleet, fault.kind, names, primaries, up)
-        self._history.add(struck, "fault", kind=fault.kind, servers=numbers, leads=led)
+        backs = cells_backed(names, backers)
+        self._history.add(struck, "fault", kind=fault.kind, servers=numbers, leads=led, backs=backs)
         self._say(f"{fault.kind} of {', '.join(names)}")
         of_one = replace(fault, kind="kill") if fault.kind == "power_cut" else fault
         repairs = await asyncio.gather(*(self._hold(of_one, name, copies, struck) for name in names))
@@ -152,3 +163,8 @@ class FaultSchedule:
     async def _until(self, when: float) -> None:
         with suppress(TimeoutError):
             await asyncio.wait_for(self._over.wait(), max(when - self._clock.time(), 0))
+
+
+def _backers(lead: CellLeader) -> list[str]:
+    status = lead.status
+    return [*status.standbys, status.reserve] if status.reserve else status.standbys

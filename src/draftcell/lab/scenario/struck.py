@@ -1,4 +1,4 @@
-"""What a fault of some servers strikes: the cells for its event's `leads`, and the rest of a station."""
+"""What a fault of some servers strikes: the cells for its event's `leads` and `backs`, and the rest of a station."""
 
 from collections.abc import Collection, Mapping
 
@@ -19,3 +19,8 @@ def cells_struck(
     stopped = {cell.id for cell in fleet.cells if kind == "power_cut" and len(left & set(fleet.candidates(cell))) < 2}
     stopped |= {cell.id for cell in fleet.cells if kind == "backhaul_cut" and cell.home in struck}
     return sorted(stopped | {cell for cell, name in primaries.items() if name in struck})
+
+
+def cells_backed(struck: Collection[str], backers: Mapping[int, Collection[str]]) -> list[int]:
+    """Those in which each of them is a standby or the reserve."""
+    return sorted(cell for cell, names in backers.items() if all(name in names for name in struck))

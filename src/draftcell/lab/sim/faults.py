@@ -17,7 +17,7 @@ from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.lab.check.events import KILLS, KILLS_ALL
 from draftcell.lab.scenario.spec import Fault
-from draftcell.lab.scenario.struck import cells_struck, station_of
+from draftcell.lab.scenario.struck import cells_backed, cells_struck, station_of
 from draftcell.lab.sim.cluster import Cluster
 from draftcell.lab.sim.disk import Contents
 from draftcell.lab.sim.machine import Machine
@@ -107,13 +107,10 @@ class Faults:
         leads = [each.id for each in cluster.fleet.cells if cluster.members(each.id)[:1] == [machine]]
         if kind in OF_A_WORKER:  # the other workers' cells get no extra time
             leads = [each for each in leads if machine.process_for(each) is machine.process_for(cell)]
-        keys: dict[str, object] = {
-            "kind": kind,
-            "target": "primary" if cell in leads else "standby",
-            "cell": cell,
-            "server": machine.number,
-        }
-        cluster.note(self._world.now, "fault", **keys, leads=[] if kind in OF_A_CELL else leads)
+        backs = self._backed_by([machine.name])
+        target = "primary" if cell in leads else "standby" if cell in backs else "other"
+        keys: dict[str, object] = {"kind": kind, "target": target, "cell": cell, "server": machine.number}
+        cluster.note(self._world.now, "fault", **keys, leads=[] if kind in OF_A_CELL else leads, backs=backs)
         repaired = partial(self._note_repair, keys)
         if kind == "drain":
             return self.drain(machine, repaired)
@@ -130,9 +127,15 @@ class Faults:
         primaries = {cell.id: cluster.primary(cell.id).name for cell in cluster.fleet.cells}
         up = [name for name, machine in cluster.machines.items() if machine.process.alive]
         keys: dict[str, object] = {"kind": kind, "servers": [machine.number for machine in machines]}
-        cluster.note(self._world.now, "fault", **keys, leads=cells_struck(cluster.fleet, kind, names, primaries, up))
+        leads = cells_struck(cluster.fleet, kind, names, primaries, up)
+        cluster.note(self._world.now, "fault", **keys, leads=leads, backs=self._backed_by(names))
         undo = [getattr(self, "kill" if kind == "power_cut" else kind)(machine) for machine in machines]
         return _together([partial(self._note_repair, keys), *([self._hold_down(machines)] if kind in KILLS else undo)])
+
+    def _backed_by(self, names: list[str]) -> list[int]:
+        records = {cell.id: self._cluster.record(cell.id) for cell in self._cluster.fleet.cells}
+        backers = {cell: [member.name for member in record.backers] for cell, record in records.items() if record}
+        return cells_backed(names, backers)
 
     def _hold_down(self, machines: list[Machine]) -> Repair:
         self._down.update(processes := [machine.process for machine in machines])
