@@ -306,7 +306,8 @@ class Primary:
                 self.begin_line()
                 self.occupant.touch_seated(self.table.clock)
             self.doubt.tick(now)
-            self.outsiders.tick(now)
+            if self.notice.lapsed:
+                self.outsiders.tick(now)
         else:
             after = inheritance.began_at if inheritance.needs_census(now) else None
             self.census.want(after, now, self._silent if self.membership.answered and not self._on_site else None)
