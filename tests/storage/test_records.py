@@ -40,8 +40,8 @@ class Client:
         assert not answer.done()
         return await asyncio.wait_for(answer, 5)
 
-    def look(self, cell):
-        return self.call(self.records.read, cell)
+    async def look(self, cell):
+        return (await self.call(self.records.read, cell))._replace(date=None)
 
     async def read(self, cell):
         return (await self.look(cell)).value
@@ -322,7 +322,7 @@ def test_a_probe_changes_nothing(kind, tmp_path):
                 assert value is None or await client.swap(LINEAGE, None, value)
                 before = await client.look(LINEAGE)
                 assert await client.probe() == ""
-                assert (await client.look(LINEAGE))._replace(date=before.date) == before
+                assert await client.look(LINEAGE) == before
 
     uvloop.run(run())
 

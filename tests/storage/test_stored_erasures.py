@@ -51,7 +51,7 @@ def test_a_reading_has_the_stores_date_and_never_a_later_one(kind, tmp_path):
             client = connect()
             for _ in range(50):
                 asked_on = time.time()
-                assert int(asked_on) <= (await client.look(0)).date <= time.time()
+                assert int(asked_on) <= (await client.call(client.records.read, 0)).date <= time.time()
 
     uvloop.run(run())
 

@@ -44,13 +44,14 @@ class Store(Protocol):
         return (await self.look(cell, expected)).value
 
     async def look(self, cell: int, expected: Identity | None = None) -> Reading:
-        return (await self.look_at([cell], expected))[0]
+        """Without the date, so that two are equal unless something has changed."""
+        return (await self.look_at([cell], expected))[0]._replace(date=None)
 
     async def look_at(self, cells: list[int], expected: Identity | None = None) -> list[Reading]: ...
 
     async def mark(self, cell: int, expected: Identity | None = None) -> object:
         """Something that changes whenever the value does, and may be far smaller."""
-        return (await self.look(cell, expected)).of_record()
+        return await self.look(cell, expected)
 
     async def swap(self, cell: int, old: Reading | bytes | None, new: bytes, expected: Identity | None = None) -> bool:
         """True: it landed, and cannot land again. False: it did not land, and never will.
