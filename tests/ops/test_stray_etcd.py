@@ -54,7 +54,8 @@ def test_servers_and_commands_pass_the_stray_over(tmp_path):
             fleet.kill("a"), fleet.kill("b")
             records = RecordSettings(etcd=stray.settings.etcd + ours.settings.etcd)
             fleet.write(replace(fleet.settings, records=records, revoked=("thief",)))
-            assert fleet.run("erase", "ada", "--timeout-s", 0.1).returncode == 3
+            recorded = fleet.run("erase", "ada", "--timeout-s", 0.1)
+            assert recorded.returncode == 1 and "so it would be lost with the record store" in recorded.stderr
             assert fleet.run("apply", "--over", "unknown").returncode == 3
             shutil.rmtree(tmp_path / "b")
             fleet.start("a"), fleet.start("b")

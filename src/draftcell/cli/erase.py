@@ -30,8 +30,8 @@ RETRY_S = 0.5
 def erase(phone: str, /, *, id: str | None = None, fleet: FleetPath = LOCAL_FLEET, timeout_s: Seconds = 15.0) -> None:
     """Erase one rider's sessions from every copy, in every cell.
 
-    Exits with 0 once no server's files hold them. Exits with 3 if only servers that do not answer are left, each of
-    which erases them once it is back on this release. Exits with 1 if the erasure is unfinished for any other reason.
+    Exits with 0 once no server's files hold them. Exits with 3 if some have erased them and the rest do not answer,
+    each of which erases them once it is back on this release. Exits with 1 if it is unfinished for any other reason.
 
     A reply that the rider is reading ends in an error. Other riders notice nothing. It is safe to run again.
 
@@ -113,7 +113,7 @@ async def _erase(
             unrecorded = await _record(fleet, packed)
     sessions = sum(answer.sessions for answer in answers.values())
     print(f"sessions erased: {sessions}; servers: {len(answers)} of {len(servers)}", flush=True)
-    return _verdict(erasure, unrecorded, left)
+    return _verdict(erasure, unrecorded, left, taken=bool(answers))
 
 
 def _check_releases(statuses: Iterable[ServerStatus | AdminError]) -> None:
@@ -138,12 +138,15 @@ async def _record(fleet: Fleet, packed: bytes) -> str:
         return str(error) or "no answer in time"
 
 
-def _verdict(erasure: Erasure, unrecorded: str, left: list[AdminError]) -> int:
+def _verdict(erasure: Erasure, unrecorded: str, left: list[AdminError], taken: bool) -> int:
+    """Until a server has `taken` it, only the record store has it, and that needs no backup."""
     if not (unrecorded or left):
         return 0
     lines = [f"the record store has not taken the erasure: {unrecorded}"] if unrecorded else []
     lines += [f"{error}; its files may still hold the text" for error in left]
-    if only_absent := not unrecorded and all(isinstance(error, AbsentError) for error in left):
+    if not (taken or unrecorded):
+        lines.append("No server has saved the erasure, so it would be lost with the record store.")
+    if only_absent := taken and not unrecorded and all(isinstance(error, AbsentError) for error in left):
         lines.append("A server that does not answer erases the text as soon as it is back, on this release.")
     print(*lines, f"To finish this erasure, run the command again with --id {erasure.id}", sep="\n", file=sys.stderr)
     return ONLY_ABSENT if only_absent else 1
