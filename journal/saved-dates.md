@@ -18,14 +18,16 @@ Each mend for kept text had deleted more replies, and the reverse. The manual al
 
 I had rejected dates before, because one that is ahead keeps erased text. So no date rests on one clock:
 
-| | Its date | So a clock that is |
+| | Its date | So |
 | --- | --- | --- |
-| A birth | The earliest of the server's own, the store's and its peers' (`sessions/known_dates.py`) | ahead changes nothing, and one that is behind makes it earlier |
-| An erasure | The latest of the command's, the store's and those of the servers that answer (`admin/dating.py`) | behind changes nothing, and one that is ahead makes it later |
+| A birth | One that the store and two servers have all reached (`sessions/known_dates.py`) | No single date can make it later. Of three servers, one that is behind is outvoted. |
+| An erasure | The latest of the command's, the store's and those of the servers that answer (`admin/dating.py`) | No single date can make it earlier. Two servers outvote a third, and with the store they outvote the command. |
+
+The store has no vote against a server, since etcd often runs on a server's machine, and one wrong clock would then count twice.
 
 - Another's date is counted on by the lesser of the steady clock and the local date. A delay, a freeze or a jump can only make it earlier.
 - The store's date is the `Date` header of its answers, which costs no call. In 2,000 calls, etcd 3.4.23 always gave the whole second in which it answered: from 0.0004 s to 0.9982 s behind. The rule's second covers that.
-- A primary and its standbys tell each other the date on each new link and every 5 s. A process that has restarted has heard one or the store before it can lead. If it has not, its births are unknown.
+- A primary and its standbys tell each other the date every 5 s, and each link's greeting has it. A process that has restarted has heard one or the store before it can lead. If it has not, its births are unknown.
 - The command counts each date back to its own start, so it does not matter how long nobody answered. `--id` keeps the date.
 - A server also gives the command the last birth of that rider, if that seems still to come. That covers a date that has been put back.
 - A SQLite store has the servers' own date, so it is no second clock. It notes the latest date that it has seen, and dates an erasure after that.
@@ -40,13 +42,15 @@ A later reply is spared from 2.4 s on: 1 s for the rule, 1 s for etcd's rounding
 | A birth from the store's date alone | A first trial, in the simulator. It passed 12 scripts, of which 0.7.0 failed 7. But a site that restarts in a cut has only its own date, and kept erased text if that was ahead. |
 | Save the offset to the store's date, and distrust births once the date is found to have jumped | The plan, and not built. NTP may put the date right before the server reads the store, and nothing is then found. The births are on other disks by then, so the distrust would have to be replicated. |
 | Refuse a birth that is still to come when it is judged | Not built. The verdict would depend on when a copy hears, and on its own date. |
-| The median of three clocks | Not built. It would also forgive one date that is behind. But etcd and a server often share a machine, and would outvote the right one. |
-| **The earliest of the server's, the store's and the peers'** | Built. The site's second machine is the second clock, and nothing is saved. |
+| The median of the server's, the store's and a peer's | Not built. It would also forgive a wrong etcd. But etcd and a server on one machine would outvote the right one. |
+| The earliest of those three | Built first, in fa64e893. One server whose date was behind lost later replies, although two others could show the order. |
+| **The same, with a vote among the servers** | Built. A site's second machine is its second clock, and nothing is saved. |
 
 My wrong guesses:
 
-- I first took a thousandth off all the time since the store's last answer, for drift. After a day's cut that is 86 s, even if the news then comes at once. It is now taken only while no peer gives the date either.
+- I first took a thousandth off all the time since the store's last answer, for drift. After a day's cut that is 86 s, even if the news then comes at once. It now comes off each peer's reading, which is renewed, and off the store's only if there is no peer.
 - I first kept only the last reading. One answer that lies in a socket just before a cut would then make every birth of that cut early. The best of the last eight counts.
+- I first sent the date as a message of its own on each new link. That changed a race in a test of a slow server's recovery, which it then led. The greeting now carries it.
 - A birth is a pair, or a number from 0.7.0. With a range on that number, msgspec 0.23 crashes in the garbage collector.
 
 ## What it costs
@@ -56,6 +60,8 @@ My wrong guesses:
 - The command makes one more call to each server, and two to the store. If it reaches neither, it erases nothing and gives no id: an id with only its own date could spare an earlier reply.
 - Erasures by 0.7.0's command, and sessions of 0.7.0, have no date that counts. Those that 0.7.0 spared name the erasure, and stay.
 - **[Two wrong dates can keep erased text](bugs/two-wrong-dates-spare-erased-text.md)** at a site that restarts in a cut. 0.7.0 erased every reply there.
+
+In the simulator's fleet of late erasures, [the old excuse](narrow-excuses.md) hid two planted faults in all 18 runs that now catch them.
 
 Gone are the stopwatches, the exchange of ages, the leases, the wait for an age, and the ordering of an erasure's write behind those of the spared replies.
 

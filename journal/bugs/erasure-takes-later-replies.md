@@ -109,14 +109,14 @@ With right dates, a reply is spared if it began 3 s after the command did, throu
 
 | Case | One history | The other, which leaves the same bytes and messages |
 | --- | --- | --- |
-| **A date is out by more than the time between them.** That of a cell's server or of etcd was behind, or one that the command asked was ahead. | The cut-off site's disk is an hour behind. The reply came 20 s after the erasure. | The site's other machine started an hour ahead. The reply came an hour earlier. |
+| **etcd's date is out** by more than the time between them | etcd is an hour behind. The reply came 20 s after the erasure. | The servers' one host is an hour ahead. The reply came an hour earlier. |
+| **A date is out, and only two servers are in reach,** as at a site that restarts in a cut. The same holds for the command, if it reaches under two servers and the store. | The site's disk is an hour behind. The reply came 20 s after the erasure. | The site's other machine is an hour ahead. The reply came an hour earlier. |
 | **Its machine slept or was frozen,** or its date was put back, and it has not heard from the store since | It slept for an hour, and its steady clock stood still | It never slept, and its date jumped an hour ahead |
 | **It holds earlier text:** it quotes a session that the erasure takes | The app sent the same system prompt anew | The app sent the erased conversation back |
 
-A third clock could outvote one that is behind. [That was not built](../saved-dates.md#the-options), since two of the three are often one machine's, and erased text cannot be taken back.
 An erasure by the command of 0.7.0 or earlier has no date that counts, and neither has a session of those releases.
 
-In `tests/sim/test_frozen_clocks.py`, the tests of a date that is an hour behind are expected to fail.
+In `tests/sim/test_frozen_clocks.py`, the tests of the first two rows are expected to fail.
 
 ## What was left in 0.7.0
 

@@ -143,6 +143,10 @@ class Disk(Protocol):
     def unread(self) -> bool:
         """Whether the last sweep left any of those."""
 
+    @property
+    def strays(self) -> list[str]:
+        """The copies of sessions under other names that the last sweep found. They are the operator's to delete."""
+
     def give_up_unread(self, cell: int) -> None:
         """Let the next sweep delete the cell's files that `Stored.unread` told of."""
 

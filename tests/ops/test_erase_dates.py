@@ -10,6 +10,7 @@ from ops.test_erase_before_upgrade import FLEET
 
 from draftcell import __version__
 from draftcell.admin.client import AbsentError, AdminClient, AdminError
+from draftcell.admin.dating import erasure_date
 from draftcell.cli.erase import erase
 from draftcell.ports import Reading
 from draftcell.protocol.admin import Erased, Erasure, ServerDate, ServerStatus
@@ -49,7 +50,7 @@ def run(tmp_path, monkeypatch):
         async def opened(settings):
             if store is SILENT:
                 raise StoreError("no answer")
-            yield SimpleNamespace(read=given, look=lambda key: given(Reading(b"", "", 0, date=store)))
+            yield SimpleNamespace(read=given, look_at=lambda keys: given([Reading(b"", "", 0, date=store)]))
 
         def record(fleet, packed):
             sent.add(packed)
@@ -76,7 +77,8 @@ async def given(value):
 @pytest.mark.parametrize(
     ("store", "server", "date"),
     [
-        (NOW - 3600, ServerDate(NOW - 3600), NOW),
+        (NOW - 3600, SILENT, NOW),
+        (SILENT, ServerDate(NOW - 3600), NOW),
         (NOW + 3600, ServerDate(NOW), NOW + 3600),
         (NOW + 3600, SILENT, NOW + 3600),
         (NOW, ServerDate(NOW + 60), NOW + 60),
@@ -88,6 +90,34 @@ async def given(value):
 )
 def test_it_is_the_latest_that_any_clock_gives_and_never_this_machines_alone(run, store, server, date):
     assert run(store, server)[1] == [date]
+
+
+@pytest.mark.parametrize(
+    ("own", "store", "servers", "date"),
+    [
+        (900, 100, [100, 100], 100),
+        (900, 100, [100], 900),
+        (900, None, [100, 100, 100], 900),
+        (100, 100, [100, 100, 900], 100),
+        (900, 100, [100, 100, 900], 100),
+        (100, 100, [100, 900], 900),
+        (5, 5, [5, 100], 100),
+        (5, 5, [5, 100, 100], 100),
+        (100, 900, [100, 100, 100], 900),
+        (100, None, [], None),
+    ],
+)
+def test_two_servers_outvote_a_date_that_is_ahead_and_no_single_machine_can_put_it_back(own, store, servers, date):
+    assert erasure_date(own, store, list(map(ServerDate, servers))) == date
+
+
+def test_a_server_that_answers_alone_speaks_for_its_peers_too():
+    alone = ServerDate(5, of_peers=100)
+    assert erasure_date(5, None, [alone]) == 100 and erasure_date(5, 5, [alone, ServerDate(5)]) == 5
+
+
+def test_an_erasure_that_only_the_store_has_is_unfinished(run, capsys):
+    assert run(NOW, SILENT) == (1, [NOW]) and "--id" in capsys.readouterr().err
 
 
 def test_it_is_that_of_the_commands_start_however_long_nobody_answered(run):

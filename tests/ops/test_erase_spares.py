@@ -1,6 +1,7 @@
 """`erase` deletes only what it is meant to, on real servers."""
 
 import asyncio
+import shutil
 import time
 from types import SimpleNamespace
 
@@ -68,3 +69,16 @@ def test_a_file_that_cannot_be_read_fails_an_erasure_and_goes_only_with_the_whol
         assert unfinished.returncode == 1 and "corrupt-unread" in unfinished.stderr and kept.exists()
         assert fleet.run("drain", "d", "--erase").returncode == 0 and not kept.exists()
         assert fleet.run("erase", "rider").returncode == 0
+
+
+def test_a_copy_under_another_name_in_a_data_folder_fails_an_erasure_until_the_operator_deletes_it(tmp_path):
+    with real_fleet(tmp_path) as fleet:
+        copies = [tmp_path / "b" / "backup", tmp_path / "b" / "cell-0.bak"]
+        for file in copies[0] / "b" / "cell-0" / "log", copies[1] / "log", tmp_path / "b" / "lost+found" / "other":
+            file.parent.mkdir(parents=True)
+            file.write_text("anybody's")
+        unfinished = fleet.run("erase", "rider", "--timeout-s", "1")
+        assert unfinished.returncode == 1 and "backup, cell-0.bak;" in unfinished.stderr
+        for copy in copies:
+            shutil.rmtree(copy)
+        assert fleet.run("erase", "rider", "--timeout-s", 60).returncode == 0

@@ -99,23 +99,47 @@ def test_a_quote_makes_a_session_older_for_the_erasures_that_take_its_source(quo
 
 
 @pytest.mark.parametrize(
-    ("own_s", "store_s", "peer_s", "earliest_s", "latest_s"),
+    ("own_s", "store_s", "peers_s", "earliest_s"),
     [
-        (0, None, None, -inf, 0),
-        (3600, 0, None, 0, 3600),
-        (3600, None, 0, 0, 3600),
-        (0, 3600, None, 0, 3600),
-        (3600, 3600, 0, 0, 3600),
-        (-3600, 0, 0, -3600, 0),
+        (0, None, [], -inf),
+        (3600, 0, [], 0),
+        (3600, None, [0], 0),
+        (0, 3600, [], 0),
+        (3600, 3600, [0], 0),
+        (0, 3600, [3600], 0),
+        (0, 3600, [3600, 0], 0),
+        (3600, 0, [3600, 3600], 0),
+        (-3600, 0, [0, 0], 0),
+        (0, 0, [-3600, 0], 0),
+        (-3600, 0, [0], -3600),
+        (0, -3600, [0, 0], -3600),
     ],
 )
-def test_a_birth_has_the_earliest_of_the_clocks_and_an_erasure_the_latest(own_s, store_s, peer_s, earliest_s, latest_s):
+def test_a_birth_has_a_date_that_the_store_and_two_servers_have_reached(own_s, store_s, peers_s, earliest_s):
     dates = KnownDates(Clock(NOON + own_s))
     if store_s is not None:
         dates.hear_store(NOON + store_s)
-    if peer_s is not None:
-        dates.hear_peer(NOON + peer_s)
-    assert (dates.earliest(), dates.latest()) == (NOON + earliest_s, NOON + latest_s)
+    for name, peer_s in zip("abc", peers_s, strict=False):
+        dates.hear_peer(name, NOON + peer_s)
+        dates.hear_peer(name, NOON + peer_s)
+    assert dates.earliest() == NOON + earliest_s
+
+
+def test_old_readings_of_other_servers_do_not_outvote_one_that_is_in_touch_when_this_machine_runs_fast():
+    dates = KnownDates(clock := Clock())
+    for name in "abc":
+        dates.hear_peer(name, NOON)
+    clock.count(86_440, 86_440)
+    dates.hear_peer("a", NOON + 86_400)
+    assert dates.earliest() == NOON + 86_400
+
+
+def test_a_server_gives_an_erasure_the_stores_date_if_its_own_has_been_put_back():
+    dates = KnownDates(clock := Clock())
+    dates.hear_store(NOON)
+    dates.hear_peer("a", NOON + 5)
+    clock.count(10, -3600)
+    assert (dates.latest(), dates.latest_of_peers()) == (NOON + 10, NOON + 15)
 
 
 @pytest.mark.parametrize(
@@ -134,7 +158,7 @@ def test_that_thousandth_is_not_lost_while_another_server_gives_the_date():
     dates = KnownDates(clock := Clock())
     dates.hear_store(NOON)
     clock.count(86_400, 86_400)
-    dates.hear_peer(clock.date())
+    dates.hear_peer("a", clock.date())
     assert dates.earliest() == clock.date()
 
 

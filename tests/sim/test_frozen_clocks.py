@@ -194,18 +194,29 @@ def test_a_date_that_is_ahead_spares_no_earlier_reply_and_takes_no_later_one(nam
 BEHIND = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="erasure-takes-later-replies.md")
 
 
-@pytest.mark.parametrize("name", [*SITE, "etcd"])
-@pytest.mark.parametrize("behind_s", [15, pytest.param(3600, marks=BEHIND)])
+@pytest.mark.parametrize(
+    ("name", "behind_s"), [("s0", 3600), ("s0-disk", 3600), ("etcd", 15), pytest.param("etcd", 3600, marks=BEHIND)]
+)
 def test_nor_does_one_that_is_behind(name, behind_s):
     if not earlier_goes_at_a_cut_off_site(before_the_cut=wrong([name], -behind_s)):
         pytest.fail("the later reply was taken")
 
 
-@pytest.mark.parametrize("names", [["s0"], ["s0-disk"], pytest.param(SITE, marks=BOTH_WRONG)], ids=" ".join)
-def test_nor_one_with_which_a_machine_starts_after_the_cut_off_site_has_lost_power(names):
+def restart_with(names, error_s):
     def restart(sim):
         for name in names:
-            sim.machines[name].date_error_s = 3600
+            sim.machines[name].date_error_s = error_s
         sim.faults.inject_into("power_loss", [sim.machines[name] for name in SITE])()
 
-    assert earlier_goes_at_a_cut_off_site(in_the_cut=restart)
+    return restart
+
+
+@pytest.mark.parametrize("names", [["s0"], ["s0-disk"], pytest.param(SITE, marks=BOTH_WRONG)], ids=" ".join)
+def test_nor_one_with_which_a_machine_starts_after_the_cut_off_site_has_lost_power(names):
+    assert earlier_goes_at_a_cut_off_site(in_the_cut=restart_with(names, 3600))
+
+
+@BEHIND
+def test_nor_one_that_is_behind_then():
+    if not earlier_goes_at_a_cut_off_site(in_the_cut=restart_with(["s0-disk"], -3600)):
+        pytest.fail("the later reply was taken")

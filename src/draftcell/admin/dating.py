@@ -1,4 +1,4 @@
-"""The date of a new erasure: when the command began, by whichever clock makes that latest (`sessions.births`).
+"""The date of a new erasure: when the command began, at the latest (`sessions.births`).
 
 This machine's date may be behind, so the record store and the servers are asked for theirs.
 """
@@ -18,6 +18,22 @@ from draftcell.records.store import ANSWER_WITHIN_S, LINEAGE, StoreError
 from draftcell.settings import Fleet, ServerSettings
 
 
+def erasure_date(own: float, store: float | None, servers: list[ServerDate]) -> float | None:
+    """The latest of the dates, but for one that others outvote. None if it would rest on this machine's alone.
+
+    The command and the store may run on any server's machine, so it takes two servers to outvote a date.
+    """
+    if store is None and not servers:
+        return None
+    theirs = sorted(server.date for server in servers)
+    dates = [server.born_on for server in servers] + ([] if store is None else [store])
+    if len(servers) < 2:
+        dates += [server.of_peers for server in servers]
+    if len(servers) < 2 or store is None:
+        dates.append(own)
+    return max(dates + (theirs[:-1] if len(servers) > 2 else theirs))
+
+
 class Dating:
     """Owns the moment at which the command began, and the dates that others give that moment.
 
@@ -31,12 +47,12 @@ class Dating:
         self.failures: list[AdminError] = []  # of servers, at the last try
         self._phone = phone
         self._began, self._own = time.monotonic(), time.time()
-        self._others: list[float] = []
+        self._of_store: float | None = None
+        self._of_servers: list[ServerDate] = []
 
     @property
     def date(self) -> float | None:
-        """None if it would rest on this machine's clock alone."""
-        return max(self._own, *self._others) if self._others else None
+        return erasure_date(self._own, self._of_store, self._of_servers)
 
     async def ask(self, admin: AdminClient, fleet: Fleet) -> Iterable[ServerStatus | AdminError]:
         """Returns the servers' statuses."""
@@ -49,12 +65,12 @@ class Dating:
                 if not await store.read(LINEAGE):
                     return "no server has used it"
                 since_s = time.monotonic() - self._began
-                date = (await store.look(LINEAGE)).date
+                date = (await store.look_at([LINEAGE]))[0].date
         except (StoreError, UserError, TimeoutError) as error:
             return str(error) or "no answer in time"
         self.answered = True
         if date is not None:
-            self._others.append(date - since_s)
+            self._of_store = date - since_s
         return ""
 
     async def _ask_servers(self, admin: AdminClient, fleet: Fleet) -> Iterable[ServerStatus | AdminError]:
@@ -70,7 +86,7 @@ class Dating:
         try:
             async with admin.request("POST", server, "/erase/date", STATUS_WITHIN_S, body) as response:
                 answer = msgspec.json.decode(await response.read(), type=ServerDate)
-            self._others.append(max(answer.date - since_s, answer.born_on))
+            self._of_servers.append(ServerDate(answer.date - since_s, answer.born_on, answer.of_peers - since_s))
         except AbsentError as error:
             self.failures.append(error)
             return

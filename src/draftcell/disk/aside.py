@@ -10,7 +10,7 @@ from math import inf
 from pathlib import Path
 
 from draftcell.disk.files import look, sync
-from draftcell.disk.layout import ERASURES
+from draftcell.disk.layout import ERASURES, SQLITE, is_cell_folder
 
 PREFIX = "corrupt-"
 UNREAD = f"{PREFIX}unread"  # see `disk.unread`
@@ -52,6 +52,21 @@ def delete_set_aside(folder: Path, older_than_s: float, unread_s: float = inf, e
                 if max(age_s, 0) < (unread_s if aside.name == UNREAD else 0 if erased else older_than_s):
                     break
                 delete(aside)
+
+
+def strays_in(folder: Path) -> list[str]:
+    """The names at its top that hold copies of sessions, such as a backup one level down, or `cell-0.bak`.
+
+    One may be the last copy of something, and no server has put it there. So they are reported, and not deleted.
+    """
+    strays = []
+    for entry in sorted(folder.iterdir()):
+        if entry.name.startswith(PREFIX) or is_cell_folder(entry):
+            continue
+        below = (name for _, folders, files in os.walk(entry) for name in (*folders, *files))
+        if entry.name.startswith("cell-") or any(name.startswith(("cell-", "sessions-", SQLITE)) for name in below):
+            strays.append(entry.name)
+    return strays
 
 
 def delete(path: Path) -> None:

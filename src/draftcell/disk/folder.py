@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from draftcell.disk import layout
-from draftcell.disk.aside import UNREAD, delete_set_aside, set_aside
+from draftcell.disk.aside import UNREAD, delete_set_aside, set_aside, strays_in
 from draftcell.disk.cell_files import CellFiles
 from draftcell.disk.cell_queue import RETRY_EVERY_S, WARN_EVERY_S, CellQueue
 from draftcell.disk.conversion import convert
@@ -69,6 +69,7 @@ class DataFolder:
         self.keep_stamp: Callable[[], object] = lambda: None  # writes the folder's stamp if it is gone; on any thread
         self.knows_erasures: Callable[[], bool] = lambda: False  # saved or not; on any thread
         self.unread = False
+        self.strays: list[str] = []
         self._restart = restart
         self._loop = asyncio.get_running_loop()
         self._part = part
@@ -229,6 +230,7 @@ class DataFolder:
                     queue.files.sweep()
                 delete_set_aside(self.path, *ages_s, self.knows_erasures())
                 self.unread = any((self.path / UNREAD).glob("*"))
+                self.strays = strays_in(self.path)
             except OSError as error:
                 log.warning("cannot delete expired files from %s: %s", self.path, error)
                 self._closing.wait(WARN_EVERY_S)

@@ -14,11 +14,16 @@ MARKER = f"format-{FORMAT}"  # an empty file, so that no flipped bit changes the
 EARLIER_MARKER = "format-3"  # its files are read as they are, but its releases cannot read all that is written now
 SQLITE = "entries.sqlite"  # formats 1 and 2 kept their number here, and now it holds nothing else
 NOTICE_BYTES = 512  # no file of those formats was so short
+NUMBER = "(0|[1-9][0-9]*)"
 OLD_FILES = (f"{SQLITE}-*", "sessions-*", "last-write")
 
 
 def cell_folder(folder: Path, cell: int) -> Path:
     return folder / f"cell-{cell}"
+
+
+def is_cell_folder(path: Path) -> bool:
+    return re.fullmatch(f"cell-{NUMBER}", path.name) is not None
 
 
 def cells_in(folder: Path) -> list[int]:
@@ -74,5 +79,5 @@ def shut_out_older_releases(folder: Path) -> None:
 
 
 def _numbered(folder: Path, kind: str) -> list[int]:
-    names = (re.fullmatch(rf"{kind}-(0|[1-9][0-9]*)", path.name) for path in folder.glob(f"{kind}-*"))
+    names = (re.fullmatch(f"{kind}-{NUMBER}", path.name) for path in folder.glob(f"{kind}-*"))
     return sorted(int(name[1]) for name in names if name)

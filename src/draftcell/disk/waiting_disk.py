@@ -15,6 +15,7 @@ class WaitingDisk:
 
     def __init__(self, path: Path) -> None:
         self.unread = False
+        self.strays: list[str] = []
         self._path = path
         self._cells: dict[int, CellFiles] = {}
         self._writes: deque[tuple[CellFiles, list[bytes], Compaction | None, Callable[[], object]]] = deque()

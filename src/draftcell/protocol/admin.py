@@ -110,8 +110,14 @@ class Rider(Struct, forbid_unknown_fields=True):
 class ServerDate(Struct):
     """What a new erasure of that rider must be dated no earlier than (`sessions.births`)."""
 
-    date: float  # the latest that this server knows of
+    date: float  # its own, or the store's if that is later
     born_on: float = 0.0  # of her last session here, if that seems still to come, so that a date has been put back
+    of_peers: float = 0.0  # the latest that other servers have given it
+
+    @staticmethod
+    def of_workers(parts: list["ServerDate"]) -> "ServerDate":
+        date, born_on = max(part.date for part in parts), max(part.born_on for part in parts)
+        return ServerDate(date, born_on, max(part.of_peers for part in parts))
 
 
 class Erased(Struct):

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from draftcell.protocol.peer import Member
+from draftcell.protocol.ranges import Seconds
 from draftcell.protocol.workers import ONE, WorkerNumber, Workers
 
 VERSION = 2  # by which servers of 0.4.0 or older refuse all later ones
@@ -31,6 +32,7 @@ class Greeting(Struct, array_like=True):
     workers: Workers = ONE  # of the sender's server
     worker: WorkerNumber = 0  # the sender
     to_worker: WorkerNumber = 0
+    date: Seconds | None = None  # the sender's, as in `erasures.Today`
 
 
 class Echo(Struct, array_like=True, gc=False):

@@ -51,6 +51,10 @@ class StoredCopies(dict[int, SessionLog]):
         """Some file cannot be read yet, so nothing shows whose text it has."""
         return self._disk.unread
 
+    @property
+    def strays(self) -> list[str]:
+        return self._disk.strays
+
     def purge(self, unread_too: bool = False) -> int:
         """No readable file has what was erased or discarded so far, once `purges_done` reaches the result."""
         self._purges_asked += 1

@@ -32,7 +32,7 @@ def date_for_erasure(node: Node, phone: str) -> ServerDate:
     """With this, a new erasure takes every session that the rider has here, however wrong the dates have been."""
     sessions = [session for copy in node.copies.values() for session in copy.table.erasable_by({owner(phone)})]
     last, date = max((born_on(each.born, for_user=True) for each in sessions), default=0.0), node.copies.dates.latest()
-    return ServerDate(date, last if last > date else 0.0)
+    return ServerDate(date, last if last > date else 0.0, node.copies.dates.latest_of_peers())
 
 
 def erasing(node: Node, packed: bytes) -> Callable[[], bool]:
@@ -56,6 +56,10 @@ class Eraser:
         await _until(erasing(self._node, packed := owner(erasure.phone) + bytes.fromhex(erasure.id)))
         if self._node.copies.unread:
             raise UserError(UNREAD)
+        if strays := self._node.copies.strays:
+            raise UserError(
+                f"its data folder has copies of sessions that are not its own; delete or move {', '.join(strays)}"
+            )
         recorded = self._node.records.agrees(packed[0])
         return Erased(dict(self._counts).get(packed, 0), recorded, self._node.resources.fleet.edition)
 

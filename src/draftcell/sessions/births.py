@@ -3,8 +3,8 @@
 Each is saved with a date: a session with its birth, and an erasure in its id. Every copy compares the same two numbers,
 so all judge alike, whenever they hear and however often they restart.
 
-A wrong date must not keep erased text. So a birth is the earliest date that several clocks give (`known_dates`), and
-an erasure's is the latest. One wrong clock can then take a later session, but spares no earlier one.
+A wrong date must not keep erased text. So a birth is a date that several clocks have all reached (`known_dates`), and
+an erasure's is one that they had not passed (`admin.dating`). No single wrong clock spares an earlier session.
 """
 
 from collections.abc import Iterable

@@ -1,6 +1,6 @@
 """The servers of a cell tell each other the date, so that no birth rests on one clock (`sessions.known_dates`).
 
-Each new link carries it too (`links`).
+Each link's greeting has it too, since a site that has just started leads without the store.
 """
 
 from collections.abc import Callable

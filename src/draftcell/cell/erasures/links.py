@@ -36,7 +36,8 @@ class ErasureLinks:
         self._empty_at = peers.clock.time() + TEXTS_KEPT_S
         self._deliver, peers.receive = peers.receive, self._receive
         erasures.listeners.insert(0, self._pass_on)  # before anything that the others may send
-        peers.opening = self._opening
+        peers.opening = lambda: [ErasureNews(0, sums=erasures.sums)] if erasures else []
+        peers.dates = dates
 
     def tick(self, now: float) -> None:
         peers = self._peers
@@ -55,18 +56,13 @@ class ErasureLinks:
                 wanted = bytes(from_part(lacking, peers.newest[name][0].start)[:MOST_WANTED])
                 peers.send_to(name, ErasureNews(0, wanted=wanted), one_off=True)
 
-    def _opening(self) -> list[PeerMessage]:
-        """A process that has just started must hear a date before it leads, even if the store is out of reach."""
-        today = Today(0, self._dates.for_peers())
-        return [today, ErasureNews(0, sums=self._erasures.sums)] if self._erasures else [today]
-
     def _receive(self, sender: Member, message: PeerMessage) -> None:
         name = self._peers.processes.get(sender, sender.name)  # each worker of a server has a set of its own
         if type(message) is ErasureNews:
             self._hear(name, message)
             self.tick(self._peers.clock.time())
         elif type(message) is Today:
-            self._dates.hear_peer(message.date)
+            self._dates.hear_peer(sender.name, message.date)
         elif name in self._ahead:
             self._ahead[name].held.append((sender, message))
         else:

@@ -210,6 +210,11 @@ class Folder:
         self._start()
 
     unread = False
+
+    @property
+    def strays(self) -> list[str]:
+        return []
+
     full = False  # that is why it is stuck, while it is
 
     def give_up_unread(self, cell: int) -> None:

@@ -3,10 +3,11 @@
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from draftcell.admin.dating import erasure_date
 from draftcell.lab.sim.custody import Custody
 from draftcell.lab.sim.machine import Machine
 from draftcell.lab.sim.trial import Trial
-from draftcell.protocol.admin import ERASE_WITHIN_S
+from draftcell.protocol.admin import ERASE_WITHIN_S, ServerDate
 from draftcell.server.purges import date_for_erasure, erasing
 from draftcell.sessions.births import new_id
 from draftcell.sessions.erasures import owner, writes
@@ -46,8 +47,7 @@ class EraseCommand:
         self._phone = str(phone)
         self._left = [trial.machines[server.name] for server in trial.fleet.servers]
         reach = reach or Reach(list(self._left), store=True)
-        if dates := self._others_dates(reach):
-            date = max(trial.world.date() + date_error_s, *dates)
+        if (date := self._date(reach, trial.world.date() + date_error_s)) is not None:
             self.packed = owner(self._phone) + new_id(date, trial.world.rng.getrandbits(63))
             self._judged = trial.erasures.begin(self._phone, self.packed)
             if reach.tells:
@@ -57,14 +57,15 @@ class EraseCommand:
         """A second call is a run with `--id`."""
         self._step(self._run(reach))
 
-    def _others_dates(self, reach: Reach) -> list[float]:
+    def _date(self, reach: Reach, own: float) -> float | None:
         store = self._trial.store
-        dates = [store.date()] if reach.store and not store.outages[None] else []
-        for machine in filter(_answers, reach.servers):
-            for node in machine.nodes:
-                answer = date_for_erasure(node, self._phone)
-                dates += [answer.date, answer.born_on]
-        return dates
+        answers = (
+            [date_for_erasure(node, self._phone) for node in machine.nodes]
+            for machine in reach.servers
+            if _answers(machine)
+        )
+        servers = [ServerDate.of_workers(each) for each in answers if each]
+        return erasure_date(own, store.date() if reach.store and not store.outages[None] else None, servers)
 
     def _step(self, steps: Steps) -> None:
         if next(steps, True) is None:

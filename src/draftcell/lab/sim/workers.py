@@ -89,6 +89,10 @@ class SimWorker:
 
     unread = False
 
+    @property
+    def strays(self) -> list[str]:
+        return []
+
     def give_up_unread(self, cell: int) -> None:
         self.parent.folder.give_up_unread(cell)
 

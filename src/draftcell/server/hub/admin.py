@@ -83,8 +83,7 @@ class ParentAdmin:
         answers = await self._read(request)
         if (answer := _worst(answers)).status == web.HTTPOk.status_code:
             parts = [msgspec.json.decode(_body(each), type=ServerDate) for each in answers.values()]
-            latest = ServerDate(max(part.date for part in parts), max(part.born_on for part in parts))
-            answer.body = msgspec.json.encode(latest)
+            answer.body = msgspec.json.encode(ServerDate.of_workers(parts))
         return answer
 
     async def through_one(self, request: web.Request) -> web.Response:
