@@ -110,7 +110,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [Histories that never met](histories-that-never-met.md)
 - [Erasing one rider](erasure.md), which has [a successor](erasure-set.md)
 - [One set of erasures for the fleet](erasure-set.md)
-- [Ordering a reply and an erasure](stopwatches.md)
+- [Ordering a reply and an erasure by two saved dates](saved-dates.md), and [by stopwatches](stopwatches.md) before that
 - [Erasing a rider who came through a gateway](erasing-a-user.md)
 - [Saved state that knows what made it](lineage.md)
 - [The trail of a move](trail-of-a-move.md)

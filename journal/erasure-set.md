@@ -59,4 +59,4 @@ Wrong sums in the store must not stop a failover. So a part counts as had once i
 - If one erasure's key is deleted by hand and the sums are not, nothing notices until a server lists that part. At first no server that had the key ever did, so the store silently stopped being a copy.
   Each server now lists four parts a minute, in turn, and puts back what they lack. That is no call in a fleet with no erasures, and about 7,000 keys a second for 270 servers with 100,000. A restore takes the sums back too, and was always noticed at the next reading.
 - A verifier's cache of tokenized prompts is not emptied, since every running reply would then be tokenized again. Its unused entries now lapse instead ([the bug](bugs/erased-text-in-memory.md)).
-- While a large set is being put back, the command's own write can keep losing to that. It then exits with 1.
+- While a large set is being put back, the command's own write can keep losing to that. [That has been fixed](bugs/erase-loses-to-a-refill.md).

@@ -11,7 +11,6 @@ These known issues have no file here, and are recorded where they were found:
 
 - [A collapse on hosts that withhold CPU](../figures-0.7.0.md#on-busy-hosts)
 - In the full storm day, [stations that run out of CPU](../storm-on-many-machines.md#the-sixth-run-tipped-over), and [too little prefill while a room is lost](../storm-on-many-machines.md#the-seventh-run-met-the-goal-as-recorded)
-- [A late failover while a server reads hundreds of erasures](../stopwatches.md#what-it-gains)
 - [A wait of about 7 s when all three of a cell's servers ail at once](../test-changes.md)
 - [Refusals under a compulsory system prompt, while a cell serves a model with another chat template](../../docs/rules.md#the-system-prompt)
 
@@ -22,7 +21,7 @@ These known issues have no file here, and are recorded where they were found:
 | [A stream of several choices can be cut between two of them](stream-of-several-choices-is-cut.md) | open | a tester of the clients and connectors |
 | [A full gateway's garbage collection stops its streams](collection-stops-a-full-gateway.md) | open | the gateway's benchmark |
 | [Riders with no drafter sit out batches that have room](riders-with-no-drafter-sit-out.md) | open | the benchmark beside `vllm serve` |
-| [Machines that were frozen with their clocks keep and serve erased text](frozen-machine-spares-erased-text.md) | fixed, or impossible | a tester of erasures |
+| [Two dates that are ahead together can spare an earlier reply](two-wrong-dates-spare-erased-text.md) | open | the author of the rule |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | fixed, but for a late resume that no longer shows | `chaos`, in seed 65000179 of the fleet `hub` |
 | [A helper's own riders leave its guests no room](guests-get-only-what-is-left.md) | partly fixed | a tester of admission |
 | [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | fixed, or impossible | a tester of the operator's tools |
@@ -222,6 +221,15 @@ These known issues have no file here, and are recorded where they were found:
 | [A hub refused every edit while the identity provider was down](hub-keeps-its-first-provider.md) | fixed | a tester of access |
 | [JavaScript changes a call's numbers, and a notice's first character](javascript-respells-text.md) | fixed | a reader of the code, and a tester of the clients |
 | [The judge of `chaos` excused harm that a design could avoid](judge-excused-too-much.md) | fixed | a review of the checkers |
+| [Machines that were frozen with their clocks keep and serve erased text](frozen-machine-spares-erased-text.md) | fixed | a tester of erasures |
+| [A late erasure deleted a later reply after a site's power cut](site-power-cut-takes-later-replies.md) | fixed | a tester of the known limits |
+| [`erase --id` deleted the replies that it promises to spare](finishing-an-erasure-takes-later-replies.md) | fixed | a tester of the disks |
+| [A late erasure took a user's later chats for sharing another's system prompt](shared-prompt-takes-later-replies.md) | fixed | a tester of the disks |
+| [After a late erasure, a gateway dropped a later response that the cell had kept](gateway-drops-a-spared-response.md) | fixed | the check of the promises |
+| [0.6.0 started on 0.7.0's folders while etcd was down](older-release-opens-a-newer-folder.md) | fixed | a tester of the operator's commands |
+| [`erase` could exit with 1 while a large set was put back in etcd](erase-loses-to-a-refill.md) | fixed | reading |
+| [`erase` exited with 3 though only etcd had the erasure](erasure-in-the-store-alone.md) | fixed | a tester of the operator's tools |
+| [`erase` exited with 0 while a copy inside a data folder held the prompt](backup-inside-a-data-folder.md) | fixed | a tester of the operator's tools |
 | [A late erasure spared a gateway's copy of the erased chat](late-erasure-spared-recalled-text.md) | fixed | a tester of [the fix that spares later replies](erasure-takes-later-replies.md) |
 | [A gateway dropped its stored responses if its token was renewed late](late-token-lost-responses.md) | fixed | a tester of the clients |
 | [One request with a list in it breaks a Python client for good](list-of-stop-strings.md) | fixed | a tester of the clients |
