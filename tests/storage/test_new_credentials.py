@@ -17,10 +17,14 @@ from draftcell.settings import RecordSettings
 
 @asynccontextmanager
 async def with_password(tmp_path):
-    etcd = SimpleNamespace(password="old", login_s=0.0, calls=0, file=tmp_path / "password")
+    etcd = SimpleNamespace(password="old", login_s=0.0, slow_for_new=False, warm=set(), file=tmp_path / "password")
 
     async def handle(request):
-        etcd.calls += request.path.endswith("txn")
+        if request.path.endswith("txn"):
+            if not etcd.slow_for_new:
+                etcd.warm.add(request.transport)
+            elif request.transport not in etcd.warm:
+                await asyncio.sleep(2 * TRY_FOR_S)
         if request.path.endswith("authenticate"):
             given = (await request.json())["password"]
             await asyncio.sleep(etcd.login_s)
@@ -39,11 +43,12 @@ async def with_password(tmp_path):
 
 
 @in_loop
-async def test_unchanged_credentials_are_not_tried(tmp_path):
+async def test_unchanged_credentials_are_not_refused_because_a_new_connection_is_slow(tmp_path):
     async with with_password(tmp_path) as (etcd, store):
-        before = etcd.calls
+        etcd.slow_for_new = True
         await store.reload(etcd.settings)
-        assert etcd.calls == before
+        etcd.slow_for_new = False
+        assert await store.read(0) is None
 
 
 @in_loop

@@ -79,10 +79,6 @@ class EtcdStore(Store):
         """Cells run on without etcd, so settings that it refuses would otherwise show only at the next failover."""
         files = _files_digest(settings)
         credentials, ends_at = _credentials(settings), shown_chain_ends(settings.tls)
-        if (settings, files) == (self._settings, self._files):  # a slow etcd must not refuse an edit of other settings
-            for member in self._members:
-                member.use(credentials, member.token_for(credentials))
-            return
         moving = settings.etcd != self._settings.etcd
         elsewhere = {*settings.etcd}.isdisjoint(self._settings.etcd)
         connections = Connections(settings.etcd) if elsewhere else self._connections
@@ -90,10 +86,11 @@ class EtcdStore(Store):
         spare = [EtcdMember(connections, self._pace, url, credentials, tokens.get(url, "")) for url in settings.etcd]
         try:
             before, after = await asyncio.gather(self.survey(patient=False), self._survey(spare, patient=False))
-            for _ in range(COLD_TRIES if _clusters(before) else 0):
-                if set(after.values()) == {SILENT}:
-                    after = await self._survey(spare, patient=False)
-            _check_change(before, after, moving)
+            if (settings, files) != (self._settings, self._files):  # or else the survey only finds outdated tokens
+                for _ in range(COLD_TRIES if _clusters(before) else 0):
+                    if set(after.values()) == {SILENT}:
+                        after = await self._survey(spare, patient=False)
+                _check_change(before, after, moving)
             self._settings, self._files, self.certificate_ends_at = settings, files, ends_at
             if moving:
                 connections.keep_to(settings.etcd)
