@@ -117,7 +117,7 @@ OF_ERASURES = {
         (SessionLog._replay, "table.merge(entry)", "table.merge(replace(entry, born=0))")
     ],
     "a birth from another user's quote": [(births.new_birth, "if same_user:", "if True:")],
-    "a birth by the server's date alone": [(KnownDates.earliest, "return date -", "return self._clock.date() -")],
+    "a birth by the server's date alone": [(KnownDates.earliest, "min(agreed_date([own, *peers]), store)", "own")],
 }
 BUGS |= OF_HISTORIES | OF_ERASURES
 FLEETS = dict.fromkeys(OF_HISTORIES, "restores") | dict.fromkeys(OF_ERASURES, "erasures")
