@@ -28,6 +28,8 @@ class Election:
         self.newest: Record | None = None  # that it has read, since the store may be rolled back between two reads
         self.waiting_for = "the cell record has not been read yet"
         self.spare_since: float | None = None  # when the record was found not to name this server
+        self.given_up_s = 0.0  # for which an edit has removed this server, and the record has done without it
+        self._given_up_at = inf
         self.awaited: list[str] = []  # the servers that a recovery or a founding lacks
         self.request: HandoverRequest | None = None  # the primary's, that this server take the cell
         self._first_known = context.copy.record
@@ -147,6 +149,7 @@ class Election:
         self.newest = newest_of(self.newest, record)
         newest = newest_of(self.newest, context.copy.record)
         self._offer(record, now)
+        self._time_removal(newest if record else None, now)
         names = electors(record, newest)
         if newest is None or not newest.heirs:  # it may list only a site disk, which never claims
             names += context.candidates[: context.standbys + 1]
@@ -166,6 +169,15 @@ class Election:
         quick = now - self._began_at < GIVE_UP_S and not _gathering(self._poll(now))
         self._poll_at = now + (HEARTBEAT_S / 2 if quick else LATE_S)
         self._ask(now)
+
+    def _time_removal(self, record: Record | None, now: float) -> None:
+        """No primary has a removed server's address, so none can tell it what has expired. It goes by its own time."""
+        name = self._context.me.name
+        if record is None or self._context.in_fleet(name) or name in (*record.holders, *record.lapsed):
+            self._given_up_at, self.given_up_s = inf, 0.0
+        else:
+            self._given_up_at = min(self._given_up_at, now)
+            self.given_up_s = now - self._given_up_at
 
     def _offer(self, stored: Record | None, now: float) -> None:
         """A record that drops this server with no recovery or restore does so because its copy has expired."""

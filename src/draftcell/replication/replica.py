@@ -110,7 +110,15 @@ class Replica:
             self._watch(now)
             return
         self.election = self.election or Election(self.context, self._testify, self._won)
+        if self.election.given_up_s:
+            self._drop_if_given_up(role, self.election.given_up_s)
         self.election.tick(now)
+
+    def _drop_if_given_up(self, role: Standby, given_up_s: float) -> None:
+        """An edit gives up the servers that it removes. The retention leaves time to undo one."""
+        copy = self.context.copy
+        if copy.table and given_up_s > max(copy.retention_s, copy.served_under[1]):
+            role.discard()
 
     def _ageing(self) -> bool:
         """A spare that is still being called needs an election too, which tells it when what it keeps has expired."""
