@@ -156,3 +156,91 @@ def test_a_quiet_cells_log_comes_back_although_its_note_was_lost_too(tmp_path, m
     monkeypatch.undo()
     for _ in range(2):
         assert started(tmp_path)[0] == by_id([piece(1, stop=5), piece(2, stop=5)])
+
+
+def spoil_inodes(monkeypatch, path, kind, number=errno.EIO):
+    """Their names are still listed, but nothing can open, examine, move or delete them."""
+    bad = {str(file) for file in path.glob(f"cell-0/{kind}*")}
+    assert bad
+
+    def failing(call):
+        def run(name, *rest, **keys):
+            if str(name) in bad:
+                raise OSError(number, os.strerror(number), str(name))
+            return call(name, *rest, **keys)
+
+        return run
+
+    for name in "open", "stat", "unlink", "rename", "link":
+        monkeypatch.setattr(os, name, failing(getattr(os, name)))
+
+
+def archive_and_log(path, running):
+    async def save():
+        async with opened(path) as (_, copy):
+            copy.whole = True
+            take(copy, *PIECES)
+            copy.erase([])  # which moves them to a segment
+            await synced(copy)
+            take(copy, running)
+
+    asyncio.run(save())
+
+
+@pytest.mark.parametrize("number", [errno.EIO, errno.EUCLEAN])
+@pytest.mark.parametrize("kind", ["index", "sessions", "log", ""])
+def test_a_server_runs_beside_files_that_will_not_open_and_has_their_text_once_they_do(
+    tmp_path, monkeypatch, kind, number
+):
+    async def run_on(later):
+        async with opened(tmp_path) as (folder, copy):
+            assert copy.whole == (kind == "index")
+            take(copy, later)
+            copy.erase([])
+            await synced(copy)
+            await swept(folder)
+            assert folder.unread == (kind != "index")  # so `erase` fails while a file may hold the text
+
+    running, later = piece(50, stop=5, touched=30), [piece(51, touched=31), piece(52, touched=32)]
+    archive_and_log(tmp_path, running)
+    spoil_inodes(monkeypatch, tmp_path, kind, number)
+    for each in later:
+        asyncio.run(run_on(each))
+    monkeypatch.undo()
+    for _ in range(2):
+        assert started(tmp_path)[0] == by_id(PIECES, [running], later)
+
+
+@pytest.mark.parametrize("why", ["given up", "expired"])
+def test_a_file_that_will_not_open_is_deleted_as_an_unread_one_is(tmp_path, monkeypatch, why):
+    def failing(name, *rest, open_file=os.open, **keys):
+        if Path(name) == segment:
+            raise OSError(errno.EIO, "Input/output error")
+        return open_file(name, *rest, **keys)
+
+    async def run():
+        async with opened(tmp_path) as (folder, copy):
+            await swept(folder)
+            assert copy.unread and segment.exists()
+            if why == "given up":
+                copy.give_up_unread()
+            folder.sweep(3600, (done := asyncio.Event()).set, unread_s=0 if why == "expired" else 3600)
+            await asyncio.wait_for(done.wait(), 60)
+            assert not (folder.unread or segment.exists())
+
+    archive_and_log(tmp_path, piece(50, stop=5, touched=30))
+    (segment,) = tmp_path.glob("cell-0/sessions-*")
+    monkeypatch.setattr(os, "open", failing)
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("number", [errno.EBADMSG, errno.EUCLEAN])
+def test_a_file_systems_own_word_for_damage_counts_as_a_read_error(tmp_path, monkeypatch, number):
+    def failing(descriptor, size, place):
+        raise OSError(number, os.strerror(number))
+
+    fill(tmp_path, PIECES)
+    monkeypatch.setattr(os, "pread", failing)
+    assert not started(tmp_path)[1]
+    monkeypatch.undo()
+    assert started(tmp_path)[0] == by_id(PIECES)

@@ -26,7 +26,7 @@ from msgspec.structs import replace
 
 from draftcell.disk import frames, index, unread
 from draftcell.disk.aside import set_aside
-from draftcell.disk.files import leads_to, look, sync
+from draftcell.disk.files import leads_to, look, sync, will_not_open
 from draftcell.disk.log import MANIFEST, Log
 from draftcell.disk.open_file import STEP_BYTES, OpenFile, new_file, sync_folder, syncing
 from draftcell.disk.overwrite import Entry, LogContents, Survivors
@@ -57,6 +57,7 @@ class Manifest(Struct, array_like=True):
     life: str = ""  # drawn when the folder was empty
     start: str = ""  # drawn by the process that wrote it
     ends: dict[str, tuple[int, int]] = {}  # by earlier start: the log and place up to which it has those writes
+    unopened: list[str] = []  # logs and segments that would not open, and so are no leftovers if they ever do
 
 
 class CellFiles:
@@ -73,6 +74,8 @@ class CellFiles:
         self._newly_unread: list[Path] = []  # where those are kept, unless an earlier start has kept them
         self._given_up: list[Path] = []  # of those
         self._readable: list[Path] = []  # of those that are kept
+        self._unopened: frozenset[Path] = frozenset()  # they stay where they are, and count as missing
+        self._newly_unopened: list[Path] = []  # logs and segments, which no earlier start has gone without
         self._logs: list[Log] = []
         self._damaged_log: Log | None = None
         self._note = str(path / NOTE_NAME)
@@ -92,7 +95,12 @@ class CellFiles:
     @property
     def unread(self) -> bool:
         """Some file here may hold more than the start could read."""
-        return bool(self._unread)
+        return bool(self._unread or self._unopened)
+
+    @property
+    def unopened(self) -> list[Path]:
+        """The files that will not open and may hold text, which no index does."""
+        return sorted(path for path in self._unopened if not path.name.startswith("index-"))
 
     def open(self, check_all: bool = False) -> Stored:
         """Load all that is sound. It writes only what an earlier start could not read.
@@ -100,21 +108,28 @@ class CellFiles:
         Another cell's epochs, lines and ranks mean nothing here, so its files are left to be set aside as strangers.
         """
         taken_back = unread.take_back(self.path)
-        paths = sorted(path for path in self._listed() if f".{self.path.name}" in path.suffixes)
+        listed = sorted(path for path in self._listed() if f".{self.path.name}" in path.suffixes)
+        self._unopened = frozenset(filter(will_not_open, listed))
+        paths = [path for path in listed if path not in self._unopened]
         self._logs = sorted((Log(OpenFile(p)) for p in paths if LOG.fullmatch(p.stem)), key=lambda log: log.number)
         self.segments = [Segment(OpenFile(path)) for path in paths if SEGMENT.fullmatch(path.stem)]
         read, found = {log: log.read() for log in self._logs}, self._parts()
         lasts = {log: body for log, (bodies, _) in read.items() for body in bodies if body.startswith(MANIFEST)}
         manifests = {log: msgspec.msgpack.decode(body[1:], type=Manifest) for log, body in lasts.items()}
-        blank = Manifest(life=ANY_LIFE if paths else self._origin.life)
-        manifest = self._latest(manifests, bool(taken_back)) if manifests else blank
+        blank = Manifest(life=ANY_LIFE if listed else self._origin.life)
+        gone_without = {name for each in manifests.values() for name in each.unopened}
+        self._newly_unopened = [path for path in self.unopened if path.name not in gone_without]
+        returned = bool(taken_back) or any(path.name in gone_without for path in paths)
+        manifest = self._latest(manifests, returned) if manifests else blank
         ends = manifest.ends.copy()
         for log, each in manifests.items():
             ends[each.start] = max(ends.get(each.start, (0, 0)), (log.number, log.end))
         self._origin = replace(self._origin, life=manifest.life, ends=dict([*ends.items()][-STARTS_KEPT:]))
         noted = self._noted()
         sound_logs = self._judge_logs(manifest, noted, {log: at for log, (_, at) in read.items() if at is not None})
-        if taken_back:
+        if self._newly_unopened and not self.lost:
+            self.lost, sound_logs = f"{self._newly_unopened[0]} cannot be opened", False
+        if returned:
             manifest, sound_logs = Manifest(), False
         if sound_logs:
             self._logs = [log for log in self._logs if log.file.path.name in manifest.logs]
@@ -127,7 +142,7 @@ class CellFiles:
         places = (unread.place_of(file) for file in self._unread)
         self._newly_unread = [place for place in places if not place.exists()]
         entries = [body[1:] for log in self._logs for body in read[log][0] if not body.startswith(MANIFEST)]
-        return Stored(entries, sound_logs and not self.lost, bool(self._newly_unread))
+        return Stored(entries, sound_logs and not self.lost, bool(self._newly_unread or self._newly_unopened))
 
     def check(self) -> Iterator[int]:
         """Read the segments in steps, the latest first. Yields what each step cost, in bytes."""
@@ -144,13 +159,14 @@ class CellFiles:
         self.untidy = True
         if self._adopted or not self._logs:
             self._make_folder()
+        last = self._last_log_number()
         if (
             not self._logs
+            or self._logs[-1].number < last
             or self._logs[-1].file in self._unread
             or (compaction and compaction.rotate and self._logs[-1].end)
         ):
-            number = self._logs[-1].number + 1 if self._logs else 0
-            self._logs = [*self._logs, Log(new_file(self.path, f"log-{number}"))]
+            self._logs = [*self._logs, Log(new_file(self.path, f"log-{last + 1}"))]
         while self._unread:
             with suppress(FileNotFoundError):
                 unread.keep(self._unread[-1])
@@ -163,6 +179,7 @@ class CellFiles:
         self._adopted = {}
         extents = {segment.file.path.name: extent for segment, (_, extent) in kept.items()}
         manifest = replace(self._origin, logs={log.file.path.name: log.end for log in logs}, segments=extents)
+        manifest.unopened = [path.name for path in self.unopened]
         self._append(logs[-1].sealed(entries, encode(manifest)))
         before = self._files()
         for segment in self.segments:
@@ -185,7 +202,7 @@ class CellFiles:
 
     def give_up_unread(self) -> None:
         """Let sweeps delete the files that this start was the first to find unreadable."""
-        self._given_up = self._newly_unread
+        self._given_up = self._newly_unread + self._newly_unopened
 
     def drop_expired(self, waiting: Compaction) -> None:
         """Delete the segments with no live session. A start before the next write finds the copy not whole."""
@@ -266,7 +283,7 @@ class CellFiles:
             leave_note(self._note, _note(self._logs[-1].number, self._logs[-1].end))
         return bool(strangers or astray)
 
-    def sweep(self) -> None:
+    def sweep(self, unopened_expired: bool = False) -> None:
         """The slow work that no write needs. Any one thread may do it, at any time."""
         while self._unlinked:  # another program may still have them open
             os.ftruncate(self._unlinked[0].descriptor, 0)
@@ -276,8 +293,17 @@ class CellFiles:
         for log in self._logs:  # a file's time cannot show a change that was made at the same moment as ours
             self._check_log(log)
         for path in self._given_up:
-            path.unlink(missing_ok=True)
+            if path not in self._unopened:
+                path.unlink(missing_ok=True)
+        for path in self.unopened:
+            if unopened_expired or path in self._given_up:
+                with suppress(OSError):  # a damaged inode may stay until its file system is repaired
+                    path.unlink(missing_ok=True)
+                    self._unopened -= {path}
         self._readable = [path for path in unread.readable(self.path) if path not in self._leftovers and path.exists()]
+        for path in self.unopened:
+            with suppress(OSError):
+                self._readable.append(OpenFile(path).path)
 
     def distrust_indexes(self) -> None:
         """Make the next start read the damaged segments whole. This needs no room."""
@@ -295,6 +321,11 @@ class CellFiles:
                 sides = "; the other has ".join(", ".join([*side.logs, *side.segments]) for side in (each, last))
                 raise UserError(f"{self.path} has the files of two data folders, so move one's away. One has {sides}")
         return last
+
+    def _last_log_number(self) -> int:
+        """A log that will not open must stay before all later writes, in case it ever does. -1 if there is none."""
+        unopened = (int(path.name.split("-")[1]) for path in self._unopened if LOG.fullmatch(path.stem))
+        return max([-1, *unopened, *(log.number for log in self._logs)])
 
     def _noted(self) -> tuple[int, int]:
         """The number of the log that had the last write, and where that ended."""
@@ -340,7 +371,7 @@ class CellFiles:
         for segment in self.segments:
             extent = manifest.segments.get(segment.file.path.name, Extent())
             size = extent.size if trusted else max(extent.size, segment.file.size)
-            if not segment.load(extent) or size > extent.size:
+            if not segment.load(extent, self._unopened) or size > extent.size:
                 segment.rebuild(size)
         left_bytes, suspect = CHECKED_AT_START_BYTES, check_all or self._short_segment(manifest)
         for cost_bytes in self.check():  # all of a bad disk, since each later find would cost a restart
@@ -423,7 +454,8 @@ class CellFiles:
         return [*(file for segment in self.segments for file in segment.files), *(log.file for log in self._logs)]
 
     def _listed(self) -> list[Path]:
-        return [path for path in self.path.iterdir() if path.name.startswith(("log-", "sessions-", "index-"))]
+        paths = (path for path in self.path.iterdir() if path not in self._unopened)
+        return [path for path in paths if path.name.startswith(("log-", "sessions-", "index-"))]
 
     def strangers(self) -> list[Path]:
         """Files such as ours that something else has put here."""

@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import os
+import stat
 import tempfile
 import time
 from contextlib import suppress
@@ -11,6 +12,7 @@ from pathlib import Path
 from draftcell.errors import UserError
 
 NO_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
+DAMAGED = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # a bad block, a bad checksum, and a bad inode
 SPARE_BYTES = 1 << 20
 IN_MEMORY = "/dev/shm/draftcell-unconverted-"  # how the path of such a copy begins (`disk.in_memory`)
 LOCK_TRIES, LOCK_AGAIN_S = 100, 0.005  # for the writer process of a server that has just been killed to end
@@ -30,9 +32,19 @@ def sync_found(folder: Path) -> None:
     The last process may have ended before its sync, and a backup is put back with none. A disk that refuses must
     still give what it holds, so this never fails.
     """
-    for path in [*filter(Path.is_file, folder.iterdir()), folder, folder.absolute().parent]:
+    files = (path for path in folder.iterdir() if (found := look(path)) and stat.S_ISREG(found.st_mode))
+    for path in [*files, folder, folder.absolute().parent]:
         with suppress(OSError):
             sync(path)
+
+
+def will_not_open(path: Path) -> bool:
+    """Whether the disk is too damaged to open it. It may then refuse to move or delete it too."""
+    try:
+        os.close(os.open(path, os.O_RDWR))
+    except OSError as error:
+        return error.errno in DAMAGED
+    return False
 
 
 def write_durably(path: Path, content: bytes) -> None:

@@ -70,6 +70,7 @@ class DataFolder:
         self.knows_erasures: Callable[[], bool] = lambda: False  # saved or not; on any thread
         self.unread = False
         self.strays: list[str] = []
+        self._began_at = time.monotonic()
         self._restart = restart
         self._loop = asyncio.get_running_loop()
         self._part = part
@@ -226,10 +227,11 @@ class DataFolder:
         while not self._closing.is_set():
             try:
                 ready = all(each.wait(RETRY_EVERY_S) for each in tidy.values())
+                unopened_expired = time.monotonic() - self._began_at > ages_s[1]
                 for queue in tidy:
-                    queue.files.sweep()
+                    queue.files.sweep(unopened_expired)
                 delete_set_aside(self.path, *ages_s, self.knows_erasures())
-                self.unread = any((self.path / UNREAD).glob("*"))
+                self.unread = any((self.path / UNREAD).glob("*")) or any(queue.files.unopened for queue in tidy)
                 self.strays = strays_in(self.path)
             except OSError as error:
                 log.warning("cannot delete expired files from %s: %s", self.path, error)

@@ -1,6 +1,5 @@
 """Files that a server keeps open. Writes go on succeeding after one is deleted, replaced or cut, so each is watched."""
 
-import errno
 import os
 import secrets
 import weakref
@@ -10,7 +9,7 @@ from pathlib import Path
 from threading import Thread
 from zlib import crc32
 
-from draftcell.disk.files import look, reopen, sync
+from draftcell.disk.files import DAMAGED, look, reopen, sync
 from draftcell.disk.writer_process import version, write_all
 
 STEP_BYTES = 1 << 20
@@ -56,7 +55,7 @@ class OpenFile:
         try:
             return os.pread(self.descriptor, size, place)
         except OSError as error:
-            if error.errno != errno.EIO:
+            if error.errno not in DAMAGED:
                 raise
         if (first := place // BLOCK_BYTES) >= (last := (place + size - 1) // BLOCK_BYTES):
             self.unread = True

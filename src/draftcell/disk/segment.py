@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Container, Iterable, Iterator
 from contextlib import suppress
 from functools import cache
+from pathlib import Path
 from typing import NamedTuple
 from zlib import crc32
 
@@ -53,16 +54,18 @@ class Segment:
         self.damaged = False  # a frame that has a row cannot be read
         self._index_path = file.path.with_name(file.path.name.replace("sessions", "index"))
         self._index: OpenFile | None = None
+        self._indexed = True  # or else its index will not open, and each start reads the frames instead
 
     @property
     def files(self) -> list[OpenFile]:
         return [self.file] if self._index is None else [self.file, self._index]
 
-    def load(self, extent: Extent) -> bool:
+    def load(self, extent: Extent, unopened: Container[Path]) -> bool:
         """Take the rows from the index file. False if the files are not as the manifest says."""
-        self.extent = extent
-        with suppress(FileNotFoundError):
-            self._index = OpenFile(self._index_path)
+        self.extent, self._indexed = extent, self._index_path not in unopened
+        if self._indexed:
+            with suppress(FileNotFoundError):
+                self._index = OpenFile(self._index_path)
         written = self._index.read(0, extent.index_size) if self._index else b""
         if (len(written), crc32(written)) != (extent.index_size, extent.index_crc) or self.file.size < extent.size:
             return False
@@ -124,9 +127,10 @@ class Segment:
         news = _index_news(rows, dead)
         after = index.merged(self.rows.tobytes() + news)
         news = news if index_size else after.tobytes()
-        self._index = self._index or OpenFile(self._index_path, os.O_CREAT)
-        self._index.write_unsynced([(index_size, news)], index_size + len(news))
-        unsynced.append(self._index)
+        if self._indexed:
+            self._index = self._index or OpenFile(self._index_path, os.O_CREAT)
+            self._index.write_unsynced([(index_size, news)], index_size + len(news))
+            unsynced.append(self._index)
         holes += _joined((row[0] % PLACES, row[1]) for row in dead)
         return after, Extent(size + len(data), len(after), index_size + len(news), crc32(news, index_crc), holes)
 
