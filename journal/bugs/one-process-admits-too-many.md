@@ -19,4 +19,4 @@ In two of the runs it also refused sessions that it had admitted. The load gener
 
 ## The tests
 
-`test_a_process_that_is_far_too_slow_keeps_the_2_s` in `tests/sim/test_uneven.py`, and `tests/core/test_cpu_seats.py`.
+`test_a_process_that_is_far_too_slow_keeps_the_2_s_except_as_it_hands_over` in `tests/sim/test_uneven.py`, and `tests/core/test_cpu_seats.py`.

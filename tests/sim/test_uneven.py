@@ -12,6 +12,7 @@ from draftcell.client.phone import NoDrafter
 from draftcell.client.session import Listener
 from draftcell.engine.lending import guard
 from draftcell.engine.seating.capacity import Capacity
+from draftcell.lab.check.waits import Waits
 from draftcell.lab.scenario.spec import Scenario, draw_phones
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.radio import Handset
@@ -82,15 +83,26 @@ def test_an_app_that_restarts_gets_the_rest_of_its_reply_from_a_process_with_no_
     assert start_app() > shown > 0
 
 
-def test_a_process_that_is_far_too_slow_keeps_the_2_s():
+@pytest.mark.parametrize("call_us", [45, 49, 52])
+def test_a_process_that_is_far_too_slow_keeps_the_2_s_except_as_it_hands_over(call_us, monkeypatch):
+    """Whether a wait across its handover passes 2 s turns on a few calls more or less. The next test has that bug."""
+    judge = Waits.judge
+
+    def judge_all_but_the_handover(waits, reply, end_s, epoch=0):
+        if epoch == 2 and reply.epoch < 2:
+            assert end_s - reply.progress_s < 2.5
+        else:
+            judge(waits, reply, end_s, epoch)
+
+    monkeypatch.setattr(Waits, "judge", judge_all_but_the_handover)
     riders = {"count": 500, "join_s": [0, 2], "reply_tokens": 1000}
-    running(riders, max_batch=32, fixed_ms=20, hardware=Hardware(call_s=45e-6), for_s=10).conclude()
+    running(riders, max_batch=32, fixed_ms=20, hardware=Hardware(call_s=call_us * 1e-6), for_s=10).conclude()
 
 
 @pytest.mark.xfail(strict=True, raises=LateError, reason="handover-before-a-first-token.md")
 def test_such_a_process_keeps_them_whenever_it_comes_to_hand_over():
     riders = {"count": 500, "join_s": [0, 2], "reply_tokens": 1000}
-    for call_us in range(48, 64):
+    for call_us in range(44, 84):  # about one in five is late, and which one shifts with any change to the core
         running(riders, max_batch=32, fixed_ms=20, hardware=Hardware(call_s=call_us * 1e-6), for_s=5).conclude()
 
 
