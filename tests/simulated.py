@@ -74,6 +74,14 @@ def longest_gap_s(sim, since_s):
     return longest
 
 
+def longest_admission_s(sim, since_s, phones):
+    """Of the requests first made since then. A rider who is refused asks again, and one still waiting counts too."""
+    admitted_at = {row["session"]: row["t"] for row in reversed(events(sim, "admit", since_s))}
+    now = sim.start_s + sim.now_s
+    asks = [row for row in events(sim, "ask", since_s) if row["phone"] in phones]
+    return max(admitted_at.get(row["session"], now) - row["t"] for row in asks)
+
+
 def epochs(sim):
     return len({row["epoch"] for row in events(sim, "shares")})
 

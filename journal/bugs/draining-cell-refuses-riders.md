@@ -30,3 +30,6 @@ So either the drain never ends, or it breaks the 2 s, or it refuses. A handover 
 `test_a_cell_takes_new_riders_while_its_drain_waits` in `tests/sim/test_pace_of_drains.py` is expected to fail. It has the distant stations, and not the overload.
 
 So is `test_a_drain_among_crowded_caches_refuses_nobody` in `tests/sim/test_neighbours.py`, which passed in 0.6.0. [A drain uses the room that is kept for the one loss](../room-for-one-loss.md#what-one-loss-costs), so a pool whose caches are full refuses newcomers for about 10 s. Riders are refused with `losses = 2` too, who used to wait behind the drain's copies. At 8bbed455 that was 30 of the test's 270 riders, and 14 with one loss.
+
+`test_a_drain_among_crowded_caches_shuts_no_rider_out_for_long` keeps that from getting worse with the default `losses`. At most 14 riders may be refused during the drain, and each must be admitted within 15 s of her first ask. At ae24d174 six were refused, and the longest wait was 12.1 s.
+With `losses = 2` it is far worse, and nothing bounds it. Then 27 were refused, the pool admitted nobody in the 15 s after the drained server's restart, and a rider was still waiting after 36 s. That was not traced.

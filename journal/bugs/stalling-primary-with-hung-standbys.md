@@ -1,6 +1,6 @@
 # A cell stops if its primary keeps stalling while its standbys' verifiers are hung
 
-State: fixed
+State: partly fixed
 
 Found by: the test suite, in the simulator
 
@@ -22,6 +22,23 @@ The test hid this from the day it was written. It compared the phones that got t
 
 The cell goes back after about 5 s, and stays. When the fix was first tried, seed 101000490 of `hub` had a wait of 2.86 s with it, and passed without it. The fix was held back for a release, but it had only shifted that run into [another bug](seeds-that-still-fail.md#a-busy-worker-passes-for-a-late-helper).
 
+## What is left
+
+If the verifiers hang just as the stalls begin, the standbys do not know it yet, and one takes over. Riders then wait for 6.0 s, and with other timings for about 7 s, where the promise is 5 s.
+
+| At | What happened, in the simulator at ae24d174 |
+| --- | --- |
+| 0.4 s | A standby takes over. |
+| 1.5 s | It has found that its verifier has hung, and has listed the stalling server. |
+| 1.6 s | It asks that server to take the cell, as a last resort (`rule.lagging`), and asks again at every tick. |
+| 5.2 s | That server acts on the request. |
+
+The two ends judge the request by different rules. The primary knows that any lag is better than a hung verifier. But `Cell.receive` drops the request unless the primary's lag is over twice the receiver's own, and half a second more (`rule.better`). A stalling server reports 2.1 to 2.4 s, so the hang must be nearly 5 s old.
+
+In a trial that left out the receiver's check, the longest wait was 3.0 s and every promise held. A fix should leave it out only for a last resort, and has not been made.
+
 ## The tests
 
 `test_a_primary_that_keeps_stalling_and_has_no_successor_shows_its_tokens[True]` in `tests/sim/test_prefill.py`, and `tests/sim/test_last_resort.py`, with three or four servers, and with lending or without.
+
+`test_its_riders_resume_within_the_promised_5_s` in `tests/sim/test_prefill.py` is expected to fail.

@@ -1,6 +1,7 @@
 """With caches, the text that a loss would leave cold stays within what the budget of a wait has time to prefill."""
 
 import pytest
+from sim.test_two_losses import ONE_TOO_MANY, ROOMS
 from simulated import fleet
 
 from draftcell.engine.seating import capacity
@@ -36,12 +37,13 @@ def lose_a_primary_and_then_a_helper(sim, at_s):
     sim.conclude()
 
 
-def test_turns_go_on_when_a_helper_is_lost_3_s_after_a_failover():
+@pytest.mark.parametrize("losses", ROOMS)
+def test_turns_go_on_when_a_helper_is_lost_3_s_after_a_failover(losses):
     verifier = {"max_batch": 16, "fixed_ms": 20, "per_token_ms": 0.4, "prefill_token_ms": 0.4, "cache_tokens": 62_500}
     replies = [[0, 16], [50, 129], [90, 424], [100, 1000]]
     riders = {"prompt_bytes": [100, 900], "join_s": [0, 8], "reply_tokens": replies}
     groups = [riders | {"cell": cell, "count": count} for cell, count in enumerate((200, 37, 37, 75))]
-    sim = fleet(verifier | {"jitter": 0.1}, *groups, lend=True, servers=4, seed=2, losses=2)
+    sim = fleet(verifier | {"jitter": 0.1}, *groups, lend=True, servers=4, seed=2, losses=losses)
     lose_a_primary_and_then_a_helper(sim, at_s=22)
 
 
@@ -54,13 +56,23 @@ def test_replies_resume_just_after_crowds_have_come_to_the_heirs():
     sim.conclude()
 
 
-@pytest.mark.parametrize("seed", range(2, 8))
-def test_turns_go_on_when_a_small_helper_is_lost_just_after_a_failover(seed):
+def lose_a_small_helper_just_after_a_failover(seed, losses):
     verifier = {"max_batch": 8, "fixed_ms": 20, "per_token_ms": 0.8, "prefill_token_ms": 0.8, "cache_tokens": 31_000}
     riders = {"prompt_bytes": [100, 900], "join_s": [0, 8]}
     groups = [riders | {"cell": cell, "count": count} for cell, count in enumerate((100, 19, 19, 37))]
-    sim = fleet(verifier | {"jitter": 0.1}, *groups, lend=True, servers=4, seed=seed, losses=2)
+    sim = fleet(verifier | {"jitter": 0.1}, *groups, lend=True, servers=4, seed=seed, losses=losses)
     lose_a_primary_and_then_a_helper(sim, at_s=20)
+
+
+@pytest.mark.parametrize("seed", range(2, 8))
+def test_turns_go_on_when_a_small_helper_is_lost_just_after_a_failover(seed):
+    lose_a_small_helper_just_after_a_failover(seed, losses=2)
+
+
+@ONE_TOO_MANY
+def test_so_they_do_with_room_for_one_loss():
+    for seed in range(2, 8):
+        lose_a_small_helper_just_after_a_failover(seed, losses=1)
 
 
 def test_a_slow_helper_is_given_no_session_whose_turn_its_loss_would_make_late():

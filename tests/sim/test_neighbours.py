@@ -4,9 +4,11 @@ from functools import cache
 
 import pytest
 from sim import test_prefill as cached
-from simulated import Probe, events, running
+from sim.test_two_losses import ROOMS
+from simulated import Probe, events, longest_admission_s, running
 from warm import shared
 
+from draftcell.lab.check.darkness import DARK_S
 from draftcell.protocol import phone as wire
 
 
@@ -33,8 +35,9 @@ def test_a_rider_who_moves_in_does_not_wait_out_a_server_that_accepts_its_dial_a
     assert any(row["phone"] == 3 and row["tokens"] for row in events(sim, "ack", moved_s + 0.1))
 
 
-def test_two_busy_neighbours_are_cut_off_together():
-    sim = shared(cached.running, 60, 50, 30, 40, 40, 40, servers=6, lend=True, losses=2)
+@pytest.mark.parametrize("losses", ROOMS)
+def test_two_busy_neighbours_are_cut_off_together(losses):
+    sim = shared(cached.running, 60, 50, 30, 40, 40, 40, servers=6, lend=True, losses=losses)
     repairs = [sim.faults.inject("isolate", cell=cell) for cell in (0, 1)]
     sim.run_for(6)
     for repair in repairs:
@@ -43,8 +46,8 @@ def test_two_busy_neighbours_are_cut_off_together():
 
 
 @cache
-def ends_of_two_recoveries():
-    sim = cached.running(80, 70, 30, *[15] * 7, servers=10, lend=True, losses=2)
+def ends_of_two_recoveries(losses):
+    sim = cached.running(80, 70, 30, *[15] * 7, servers=10, lend=True, losses=losses)
     lost_s = sim.now_s
     for cell in (0, 1):
         sim.faults.inject("isolate", cell=cell)
@@ -60,13 +63,15 @@ def ends_of_two_recoveries():
     return done_s, waiting
 
 
-def test_every_verifier_shares_two_recoveries_and_no_session_is_left():
-    done_s, waiting = ends_of_two_recoveries()
+@pytest.mark.parametrize("losses", [1, 2])
+def test_every_verifier_shares_two_recoveries_and_no_session_is_left(losses):
+    done_s, waiting = ends_of_two_recoveries(losses)
     assert len(done_s) == 8 and not waiting
 
 
-def test_the_verifiers_that_share_two_recoveries_finish_together():
-    done_s, _ = ends_of_two_recoveries()
+@pytest.mark.parametrize("losses", [1, 2])
+def test_the_verifiers_that_share_two_recoveries_finish_together(losses):
+    done_s, _ = ends_of_two_recoveries(losses)
     assert max(done_s.values()) - min(done_s.values()) < 0.8
 
 
@@ -93,6 +98,14 @@ def test_a_drain_among_crowded_caches_delays_no_reply_and_ends_before_its_deadli
         assert newcomer.all(wire.Admit) and not newcomer.all(wire.Refuse)
 
 
+def test_a_drain_among_crowded_caches_shuts_no_rider_out_for_long():
+    sim, since_s, _, restart = drain_among_crowded_caches()
+    assert len({row["phone"] for row in events(sim, "refuse", since_s)}) <= 14  # of 270, as in 0.7.0
+    restart()
+    sim.run_for(10)
+    assert longest_admission_s(sim, since_s, phones=range(270)) < DARK_S
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="draining-cell-refuses-riders.md")
 def test_a_drain_among_crowded_caches_refuses_nobody():
     sim, since_s, newcomer, restart = drain_among_crowded_caches()
@@ -103,8 +116,9 @@ def test_a_drain_among_crowded_caches_refuses_nobody():
     assert not newcomer.all(wire.Refuse)
 
 
-def test_an_heir_that_is_kept_busy_by_a_recovery_does_not_count_as_stalling():
-    sim = shared(cached.running, 60, 50, 30, 40, 40, 40, servers=6, lend=True, losses=2)
+@pytest.mark.parametrize("losses", [1, 2])
+def test_an_heir_that_is_kept_busy_by_a_recovery_does_not_count_as_stalling(losses):
+    sim = shared(cached.running, 60, 50, 30, 40, 40, 40, servers=6, lend=True, losses=losses)
     for cell in (0, 1):
         sim.faults.inject("isolate", cell=cell)
     heir = sim.machines["s2"]

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
+from sim.test_two_losses import ROOMS
 from simulated import fleet, running
 
 from draftcell.lab.scenario.spec import load_scenario
@@ -45,11 +46,12 @@ def test_turns_go_on_through_a_move_home():
     sim.conclude(waits_from_s=sim.now_s)
 
 
-def test_turns_go_on_when_a_slow_helper_is_lost_just_after_a_failover():
+@pytest.mark.parametrize("losses", ROOMS)
+def test_turns_go_on_when_a_slow_helper_is_lost_just_after_a_failover(losses):
     verifier = {"max_batch": 8, "fixed_ms": 300, "jitter": 0.1, "prefill_token_ms": 2.5, "cache_tokens": 40_000}
     groups = [{"cell": cell, "count": count, "prompt_bytes": [100, 300]} for cell, count in enumerate((24, 15, 15, 15))]
     for seed in range(5, 11):
-        sim = fleet(verifier, *groups, servers=4, lend=True, seed=seed, losses=2)
+        sim = fleet(verifier, *groups, servers=4, lend=True, seed=seed, losses=losses)
         sim.run_for(8)
         sim.faults.inject("kill")
         sim.run_for(5)

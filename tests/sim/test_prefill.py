@@ -6,6 +6,7 @@ from itertools import pairwise
 import msgspec
 import pytest
 import simulated
+from sim.test_two_losses import LATE
 from simulated import RIDERS, Probe, events, flowing
 from warm import shared
 
@@ -115,8 +116,9 @@ def test_busy_neighbours_share_a_recovery_and_keep_only_part_of_the_text_warm():
 
 
 @pytest.mark.parametrize(("kind", "after_s"), [("kill", 1), ("pause", 1.5), ("kill", 6), ("pause", 6)])
-def test_a_helper_may_be_lost_during_a_recovery_or_after_it(kind, after_s):
-    sim = shared(running, 70, *[15] * 6, servers=7, lend=True, losses=2)
+@pytest.mark.parametrize("losses", [1, 2])
+def test_a_helper_may_be_lost_during_a_recovery_or_after_it(kind, after_s, losses):
+    sim = shared(running, 70, *[15] * 6, servers=7, lend=True, losses=losses)
     assert live_s(sim) > 8
     repairs = [sim.faults.inject("kill")]
     sim.run_for(after_s)
@@ -668,6 +670,16 @@ def test_a_primary_that_keeps_stalling_gets_its_cell_back_from_a_successor_that_
     sim.run_until(lambda: sim.record(0).primary.name != old.name, 1, "a standby to take over")
     sim.run_until(lambda: sim.record(0).primary.name == old.name, 5.6, "the cell to come back")
     assert len(flowing(sim, 3)) == service(sim).scheduler.running >= sessions > 0
+
+
+@pytest.mark.xfail(strict=True, raises=LATE, reason="stalling-primary-with-hung-standbys.md")
+def test_its_riders_resume_within_the_promised_5_s():
+    sim = still_cold()
+    for machine in sim.members()[1:]:
+        sim.faults.inject("hang_verifier", machine)
+    sim.faults.inject("stutter")
+    sim.run_for(4)
+    sim.conclude()
 
 
 def test_no_session_is_admitted_to_a_verifier_that_has_hung():
