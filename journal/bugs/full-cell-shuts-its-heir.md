@@ -132,3 +132,8 @@ These were tried for the tester's finds, and dropped:
 Time ran out before anything more was tried for what is left.
 
 Since 0.7.0 a newcomer who cannot soon start is refused, where she used to wait in silence. So `test_an_heir_refuses_none_of_its_own_riders_once_the_failover_is_over` in `tests/sim/test_long_neighbours.py` is expected to fail. Her longest wait was 7.8 s before, and has been 6.2 s and 8.5 s at two commits since.
+
+## A bound on the heir's refusals
+
+`test_an_heir_admits_its_own_riders_after_a_failover` in `tests/sim/test_long_neighbours.py` wants each request of the heir's riders admitted within 15 s, once the failover is over. That is what the checker allows a dark cell. The other cells' riders may not be refused at all.
+At ae24d174 the longest such wait was 7.9 s. A request that was made 1.8 s after the crash waited for 13.5 s. The test that none is refused is still expected to fail.

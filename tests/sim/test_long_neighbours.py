@@ -1,10 +1,11 @@
 """Long replies with one standby or crowded caches, and what they leave for the riders of their heir."""
 
 import pytest
-from simulated import epochs, events, fleet
+from simulated import epochs, events, fleet, longest_admission_s
 
 from draftcell.engine.lending import guard
 from draftcell.engine.prefill.budget import CacheBudget
+from draftcell.lab.check.darkness import DARK_S
 from draftcell.pool.snapshot import NOWHERE
 
 LONG = {"join_s": [0, 3], "draft_tokens_s": [5, 60], "prompt_bytes": [60, 100], "reply_tokens": [800, 1000]}
@@ -41,7 +42,10 @@ def after_a_failover_to_a_busy_heir():
 
 
 def test_an_heir_admits_its_own_riders_after_a_failover():
-    assert {row["phone"] for row in events(after_a_failover_to_a_busy_heir(), "admit", 35)} >= set(range(110, 116))
+    sim = after_a_failover_to_a_busy_heir()
+    assert {row["phone"] for row in events(sim, "admit", 35)} >= set(range(110, 116))
+    assert longest_admission_s(sim, 30, phones=range(110, 116)) < DARK_S
+    assert not {row["phone"] for row in events(sim, "refuse", 30)} & set(range(112, 116))  # who are not the heir's
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="full-cell-shuts-its-heir.md")
