@@ -43,6 +43,21 @@ Mended since the tables below are [60002026 and 101000490](small-worker-starves.
 
 Of 1,564 fresh seeds from 101000000 at f6f69d26, 10 failed, 3 of them about text. Of 804 from 102000000 at 957b61d8, 6 failed, 4 about text. Of 286 from 103000000 at d74c0086, 2 failed. A seed took about 35 s of one core, so 5,000 need about 50 core-hours.
 
+## Replayed for 0.8.0
+
+`tests/sim/test_open_seeds.py` now runs the seeds that had been dropped from it, and the four of [the last sweep](#the-sweep-at-41751286). These are their results at 89a01050.
+
+| Seeds | Result | Test |
+| --- | --- | --- |
+| 77001165, 302000019, 311000031, 311000229, 330000290, 330000956 | They pass. | Each must pass. |
+| 330000571, 330000935 | They pass, but were never traced, so their runs may only have shifted. | Each must pass. |
+| 77000466 `hub` | A wait of 2.16 s. It began 1.8 s after its cell's return to the hub, and a second cell returned 0.3 s into it. The verifier has one slot. Not traced further. | These four share one expected failure, since a run that shifts may pass with no fix. All four run, and any harm to text fails the test. |
+| 82000005 `sited` | A resume 12.4 s late, in [a doubt](replies-wait-in-doubt.md) | The same |
+| 321000137 `third` | A wait of 2.4 s | The same |
+| 321000471 `notices` | A cell showed no token. | The same |
+
+Seeds 321000255, 321000268, 321000616 and 321000781 passed too, with no fix meant for them, and have no test.
+
 ## Traced for 0.7.0
 
 Each was replayed at d7f0669c, and passes there with its fix. Each has a script that fails without the fix.

@@ -9,13 +9,39 @@ from draftcell.verifier.messages import WorkerDemand
 from draftcell.verifier.shares import cache_shares
 
 PASSED_OVER = {77001724: "notices", 77001780: "hub"}
+ONCE_LATE = {
+    77001165: "notices",
+    302000019: "models",
+    311000031: "hub",
+    311000229: "hub",
+    330000571: "hub",
+    330000935: "hub",
+    330000956: "second",
+}
+STILL_LATE = {77000466: "hub", 82000005: "sited", 321000137: "third", 321000471: "notices"}
 
 
 def keep_their_times(seeds):
-    for seed, fleet in seeds.items():
-        for failure in run_seed(seed, only=fleet).failures:
-            assert failure.kind == "late" or "was shown a token" in failure.what, failure
-            raise LateError(failure.what)
+    """Every seed runs, so that a late one cannot hide harm to text in the next."""
+    failures = [(seed, failure) for seed, fleet in seeds.items() for failure in run_seed(seed, only=fleet).failures]
+    for seed, failure in failures:
+        assert failure.kind == "late" or "was shown a token" in failure.what, (seed, failure)
+    if failures:
+        raise LateError("; ".join(f"seed {seed}: {failure.what}" for seed, failure in failures))
+
+
+@pytest.mark.parametrize(("seed", "fleet"), ONCE_LATE.items())
+def test_a_seed_that_was_once_late_keeps_its_times(seed, fleet):
+    keep_their_times({seed: fleet})
+
+
+@pytest.mark.xfail(strict=True, raises=LateError, reason="seeds-that-still-fail.md")
+def test_the_seeds_that_are_still_late_keep_their_times():
+    keep_their_times(STILL_LATE)
+
+
+def test_a_restored_disks_text_is_excused_where_only_dates_could_rank_it():
+    assert not run_seed(330000290, only="restores").failures
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="seeds-that-still-fail.md")
