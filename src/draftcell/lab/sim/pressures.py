@@ -55,9 +55,9 @@ def _fleet(verifier: VerifierSpec, *phones: Group, servers: int = 3, lend: bool 
 
 
 def _losing(rng: random.Random, scenario: Scenario, *strikes: tuple[float, int], for_s: float) -> Scenario:
-    """Each strike is a time, and the cell whose primary is then lost. The fleet keeps room for all of them."""
-    faults = (Fault(at_s=at_s, kind=rng.choice(LOSSES), cell=cell, for_s=for_s) for at_s, cell in strikes)
-    return replace(scenario, faults=tuple(faults), losses=len(strikes))
+    """Each strike is a time, and the cell whose primary is then lost. Half of the fleets keep room for only one."""
+    faults = tuple(Fault(at_s=at_s, kind=rng.choice(LOSSES), cell=cell, for_s=for_s) for at_s, cell in strikes)
+    return replace(scenario, faults=faults, losses=rng.choice((1, len(strikes))))
 
 
 def train(rng: random.Random) -> Pressure:
