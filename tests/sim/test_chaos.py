@@ -20,6 +20,7 @@ def test_most_seeds_judge_every_wait_and_some_seat_hundreds(monkeypatch):
     runs, pressed = [], []
     monkeypatch.setattr(Storm, "_run", lambda storm, run: runs.append((storm.outcome.seed, run)))
     monkeypatch.setattr(Storm, "_restore", lambda storm: None)
+    monkeypatch.setattr(Storm, "_erase_late", lambda storm: None)
     monkeypatch.setattr(Storm, "_press", lambda storm, pressure: pressed.append(storm.outcome.fleet))
     for seed in range(1000):
         run_seed(seed)
