@@ -846,3 +846,26 @@ The same tester ran the same simulated fleets at d17fae9c and at 8f727308 or 379
 Two narrower rules were tried. One wanted a forecast of three times the limit, and left 2 of 48 runs late. The other wanted the lost verifier to be twice as quick as the heirs together, or unheard of. It left none of 120 late, but 4 of 12 when a weak home's cell had failed over to the strong server.
 
 **The last row came with d58b2e72 and 046baee7.** The trial's fixed cost was slowed 6 or 8 times, and a sequence's at most twice. Lone batches then made full ones seem quick, so a rush of 0.1 s had about 190 riders admitted where d17fae9c admitted 31 to 60, and waits passed 2 s. A slowdown that is alike for both costs did no harm.
+
+## Narrower excuses, and sounder tests, for 0.8.0
+
+| What | Change | What shows that it can fail |
+| --- | --- | --- |
+| The checker's 5 s for one loss too many | **Stricter.** A cell gets none if all that the pool has lost are its own standbys or reserve. A fault's event names such cells in `backs`. The loss of etcd's leader no longer counts as a verifier's. | Five new rows of `tests/checker/test_losses.py` fail with the old allowance. So does a script that stalls a primary for 3 s, unrecorded, as both standbys die. |
+| Tests of overlapping losses | **Stricter.** They run with `losses = 1` too. Most then fail, and are [expected to](bugs/one-loss-too-many.md). Those with 2 are as they were. The two that lose most of a pool fail even with 2, and were left. | They fail today. |
+| `chaos` | Three storms in four have the default `losses`, where none had. So do half of the pressures with two strikes. No random draw moved, but such a seed's run can. | |
+| A stalling primary with hung standbys | A new expected failure holds that history to the promised 5 s. The test that allows 9.6 s stays, to show that the cell comes back at all. | It fails today, and passes with [a trial fix](bugs/stalling-primary-with-hung-standbys.md#what-is-left). |
+| Refusals by [an heir](bugs/full-cell-shuts-its-heir.md#a-bound-on-the-heirs-refusals) and [a drain](bugs/draining-cell-refuses-riders.md#the-test) | Each has a bound again, of the checker's 15 s for a dark cell. That is looser than the heir's 7 s of old, which fails today at 7.9 s. | No fault was planted. The drain with `losses = 2` would fail both of its bounds. |
+| [Late seeds](bugs/seeds-that-still-fail.md#replayed-for-080) | Eight must pass, and four share an expected failure. A late seed no longer ends the run of those after it. | |
+| A process that is far too slow | **Changed.** It passed at its one speed by luck. It now has three, two of which were late. The wait across its handover may take 2.5 s, which is [an open bug](bugs/handover-before-a-first-token.md), and all others 2 s. That bug's expected failure tries forty speeds, for sixteen, so that it cannot pass by chance. | All three fail if seats do not follow the CPU. |
+| Tests' folders | A test that passes has its folder deleted at once. Each etcd had left 125 MB. | |
+
+Two allowances remain, since the promises name them. A slow, paused or cut-off verifier counts as lost. And a standby's loss earns 5 s if the pool has also lost a server that was not the cell's standby or reserve, since a standby is a helper too.
+The scenario `helper-lost` still sets `losses = 2`. Its small form in `tests/sim/test_budget.py` runs with both.
+
+Four other tests had failed now and then. They were read, and not changed:
+
+- The test of an erasure's age, which depended on 40 s of real time, went with the ages. `tests/ops/test_erase_dates.py` has a clock of its own.
+- The race in [the alert for a long wait](#the-alert-for-a-long-wait) is out of that test, and the rule that it dropped is tested in virtual time.
+- The count of copies that went from 6 to 8 is exact and uses no clock, and [it was reviewed](#a-reading-of-4b671671-and-6a354701).
+- The test of a refused secret had found [a real bug](bugs/edition-that-nobody-can-take.md), which is fixed.

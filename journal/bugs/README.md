@@ -39,6 +39,8 @@ These known issues have no file here, and are recorded where they were found:
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [A cell that is full of long replies admits nobody until one ends](long-replies-keep-a-cell-dark.md) | partly fixed | [random fleets](../quiet-pools.md#dark-cells) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
+| [By default, a second loss keeps riders waiting for over the promised 5 s](one-loss-too-many.md) | open | the tests of overlapping losses |
+| [A cell stops if its primary keeps stalling while its standbys' verifiers are hung](stalling-primary-with-hung-standbys.md) | partly fixed | the test suite, in the simulator |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | partly fixed | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | partly fixed | the review of 0.3.0 |
@@ -122,7 +124,6 @@ These known issues have no file here, and are recorded where they were found:
 | [A phone was sent an ack beyond its text as its cell returned home](ack-ahead-in-a-return-home.md) | fixed | `bench`, in one overloaded run of a hub's loss with 2,650 phones, before c840a509 |
 | [A repeated request does not tell a gateway that the model has changed](repeat-hides-a-change-of-model.md) | fixed | a tester of the clients |
 | [A primary refuses a prompt that fits the model that its cell gives](primary-vets-with-its-own-model.md) | fixed | a tester of the clients |
-| [A cell stops if its primary keeps stalling while its standbys' verifiers are hung](stalling-primary-with-hung-standbys.md) | fixed | the test suite, in the simulator |
 | [A text that lost a merge is still prefilled](lost-text-was-warmed.md) | fixed | `chaos` |
 | [An idle seat renewed a finished reply](idle-seat-renews-a-finished-reply.md) | fixed | `chaos`, in seed 102000566 of `wavering` at 957b61d8 |
 | [`draftcell chat` drops history that fits a new model's longer context](chat-keeps-an-old-context.md) | fixed | a tester of the clients |
