@@ -1,5 +1,7 @@
 """An erased session stays erased, whichever disk comes back and whoever leads next."""
 
+from unittest.mock import patch
+
 import pytest
 from msgspec.structs import replace
 from sim.test_erasures_spread import put
@@ -7,6 +9,7 @@ from simulated import Probe, flowing, running, stored, target
 from warm import shared
 
 from draftcell.protocol import phone as wire
+from draftcell.replication.election import Election
 from draftcell.replication.standby import Standby
 from draftcell.server.purges import erasing
 from draftcell.sessions.erasures import owner
@@ -262,8 +265,9 @@ def test_a_rider_who_moves_cannot_fetch_them_from_a_spare_servers_old_disk(prima
     sim.store.cut_off("s5")
     repair = sim.faults.inject("kill", spare)
     spare.folder.contents = {0: backup}
-    repair()
-    sim.run_for(3)
+    with patch.object(Election, "_ask_for_marks"):  # or the others would tell it of the erasure
+        repair()
+        sim.run_for(3)
     assert holders(sim) == ["s5"]
     if not primary_answers:
         sim.faults.cut([("s0", "s1")])
