@@ -79,6 +79,7 @@ These known issues have no file here, and are recorded where they were found:
 | [A cell that has not heard of a longer retention expires text by the old one](longer-retention-unheard.md) | impossible | reading the rules of expiry |
 | [vLLM in fp32 on a CPU can pick another token at a near tie](vllm-near-ties.md) | open | the trial of logits at a start |
 | [A removed server that ran again kept expired text](removed-server-keeps-expired-text.md) | partly fixed | a tester of the operator's tools |
+| [One flipped bit kept a cell in doubt of a server that never existed](flipped-bit-names-a-server.md) | fixed | a tester of saved state |
 | [One file that would not open kept a server from starting](file-that-will-not-open.md) | fixed | the check of the promises |
 | [A primary that started in a radio dropout gave riders' places away](new-primary-in-a-radio-dropout.md) | fixed | the check of the promises |
 | [`restart` rolled a refused etcd password through the fleet](restart-spread-a-refused-password.md) | fixed | a tester of the operator's tools |

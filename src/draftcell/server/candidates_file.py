@@ -3,9 +3,8 @@
 import logging
 from pathlib import Path
 
-import msgspec
-
 from draftcell.cell.former import Candidates, FormerCandidates
+from draftcell.disk import checked_json
 from draftcell.disk.files import write_durably
 
 FILE_NAME = "candidates.json"
@@ -19,15 +18,18 @@ def former_candidates(folder: Path) -> FormerCandidates:
 
     def keep(known: Candidates) -> None:
         try:
-            write_durably(path, msgspec.json.encode(known))
+            write_durably(path, checked_json.encode(known))
         except OSError as error:
             log.warning("cannot write %s: %s", path, error.strerror)
 
     try:
-        return FormerCandidates(msgspec.json.decode(path.read_bytes(), type=Candidates), keep)
+        known = checked_json.decode(found := path.read_bytes(), Candidates)
+        if found != checked_json.encode(known):  # an earlier release wrote it, with no checksum
+            keep(known)
+        return FormerCandidates(known, keep)
     except FileNotFoundError:
         pass
-    except (OSError, ValueError, msgspec.DecodeError) as error:
+    except (OSError, ValueError) as error:
         log.warning("cannot read %s (%s), so only the other servers remember former candidates", path, error)
     return FormerCandidates(keep=keep)
 

@@ -5,14 +5,13 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from pathlib import Path
 
-import msgspec
 from msgspec import Struct
 
+from draftcell.disk import checked_json
 from draftcell.disk.files import write_durably
 from draftcell.editions.denials import DenyList, denials_of
 from draftcell.editions.edition import Edition, FleetFile, latest
 from draftcell.errors import UserError
-from draftcell.records.lineage import decoded
 from draftcell.settings import edition_number
 
 FILE_NAME = "later-settings.json"
@@ -44,8 +43,8 @@ class LaterEditions:
         self.obeyed = 0
         self._path = folder / FILE_NAME
         self._saved: list[Edition] = []
-        with suppress(OSError):  # the store and the other servers have them too
-            self._saved = decoded(self._path.read_bytes(), list[Edition]) or []
+        with suppress(OSError, ValueError):  # the store and the other servers have them too
+            self._saved = checked_json.decode(self._path.read_bytes(), list[Edition])
         self._known, self._taken = self._saved, taken
         self._denying = asyncio.Lock()
         self.rebase(file, taken, None)
@@ -104,5 +103,5 @@ class LaterEditions:
 
     async def keep(self) -> None:
         if (known := self._known) != self._saved:
-            await asyncio.to_thread(write_durably, self._path, msgspec.json.encode(known))
+            await asyncio.to_thread(write_durably, self._path, checked_json.encode(known))
             self._saved = known

@@ -10,8 +10,8 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from draftcell.disk import checked_json
 from draftcell.disk.files import write_durably
-from draftcell.records.lineage import decoded
 from draftcell.settings import ModelSettings
 
 FILE_NAME = "outgoing-model"
@@ -40,13 +40,13 @@ class OutgoingFile:
 
     def keep(self, outgoing: Outgoing) -> None:
         if outgoing != self._read():
-            write_durably(self._path, msgspec.json.encode(outgoing))
+            write_durably(self._path, checked_json.encode(outgoing))
 
     def drop(self) -> None:
         with suppress(OSError):  # if it stays, `status` goes on asking for a restart
             self._path.unlink()
 
     def _read(self) -> Outgoing | None:
-        with suppress(OSError):
-            return decoded(self._path.read_bytes(), Outgoing)
+        with suppress(OSError, ValueError):
+            return checked_json.decode(self._path.read_bytes(), Outgoing)
         return None
