@@ -104,10 +104,10 @@ def test_only_the_owner_can_read_the_folder(tmp_path):
 
 def test_a_newer_format_is_refused_and_left_alone(tmp_path):
     fill(tmp_path, MIXED)
-    (tmp_path / "format-4").touch()
+    (tmp_path / "format-5").touch()
     before = files_bytes(tmp_path)
     for _ in range(2):
-        with pytest.raises(UserError, match="has format 4, and this draftcell reads up to 3"):
+        with pytest.raises(UserError, match="has format 5, and this draftcell reads up to 4"):
             reopened(tmp_path)
     assert files_bytes(tmp_path) == before
 
