@@ -44,11 +44,18 @@ def test_a_store_lists_each_part_and_takes_erasures_only_on_the_sums_that_were_r
     uvloop.run(run())
 
 
-@pytest.mark.parametrize("kind", ["sqlite", "etcd"])
+@pytest.mark.parametrize("kind", ["sqlite", "etcd", "etcd-tls", "etcd with a password"])
 def test_a_reading_has_the_stores_date_and_never_a_later_one(kind, tmp_path):
     async def run():
-        async with store(kind, tmp_path) as (connect, _):
-            client = connect()
+        async with store(kind, tmp_path) as (connect, etcd):
+            account = {}
+            if kind == "etcd with a password":
+                await etcd.call("auth/user/add", {"name": "root", "password": "open"})
+                await etcd.call("auth/user/grant", {"user": "root", "role": "root"})
+                await etcd.call("auth/enable", {})
+                (tmp_path / "password").write_text("open")
+                account = {"user": "root", "password_file": str(tmp_path / "password")}
+            client = connect(**account)
             for _ in range(50):
                 asked_on = time.time()
                 assert int(asked_on) <= (await client.call(client.records.read, 0)).date <= time.time()
