@@ -24,6 +24,9 @@ A client read a request's record only once, and every writer overwrote it. JavaS
 [A record is opened and closed](../open-and-closed-records.md), and the run that opened it last owns it. Each ask reads it afresh. A request starts over only if its record is closed, or if the same exact engine makes both replies.
 A change that could not be written goes with the next one. Folders have a lock, and a browser makes each change again after half a second.
 
+A tester of that fix found that the run which opened a record last need not have been shown most. A second live app took the seat, cancelled, and closed the record at five tokens, while the first took its seat back and read 80. At a later start-over, 40 of those changed with no error.
+So a run now opens the record again each time that it is admitted again, and does not close it until an ack has come since. That is one more write to the device at each failover.
+
 ## The tests
 
 `tests/vectors/places.json`, which both clients run, the one on a killed app in `tests/sim/test_restarted_apps.py`, and the later tests in `tests/client/test_places.py` and `clients/js/test/storage.test.js`.

@@ -49,6 +49,8 @@ export class Session extends EventTarget {
   /** It has opened its place, which `#wasClosed` until then. */
   #opened = false;
   #wasClosed = false;
+  /** It has been admitted again, and has had no ack since. */
+  #mayBeBehind = false;
   /** It is reading the device's storage, before it asks. */
   #reading = false;
   /** Known once it is admitted. */
@@ -299,9 +301,18 @@ export class Session extends EventTarget {
     this.#places.open(this.#place);
   }
 
-  /** A session's first ack brings all that is saved, and so all that any page has been shown. */
+  /** Another page may have had the seat meanwhile, and closed the place at the text that it was shown. */
+  #reopenPlace() {
+    this.#mayBeBehind = true;
+    this.#noteShown();
+    this.#place.sure = false;
+    this.#places.open(this.#place);
+  }
+
+  /** The first ack after an admission brings all that is saved, and so all that any page has been shown. */
   #closePlace(whole) {
     const noted = this.#noteShown(whole);
+    if (this.#mayBeBehind) return this.#places.store(this.#place);
     if (noted) this.#place.sure = this.#hasAll;
     if (noted && (whole || this.#hasAll)) this.#place.closed = true;
     else if (this.#opened && !this.#acked) this.#place.closed = this.#wasClosed;
@@ -430,7 +441,6 @@ export class Session extends EventTarget {
   #admit({ session, room, erasures = [], engine = 0 }, fromPrimary) {
     if (this.#proofPutOff && this.#place.length > 0 && !this.#first) return this.#proveAgain();
     this.#proofPutOff = false;
-    const moved = this.#place.cell !== this.#cell;
     if (room) this.#place.room = room;
     this.#id ??= session;
     if (!this.#quotable) this.#quoter.remember(this.#id, this.request, this.chain.final);
@@ -438,7 +448,7 @@ export class Session extends EventTarget {
     Object.assign(this.#place, { session: this.#id, cell: this.#cell, servedOn: Date.now(), engine });
     this.#place.erasures = erasureNames(erasures);
     if (!this.#opened) this.#openPlace();
-    else if (moved) this.#places.store(this.#place);
+    else this.#reopenPlace();
     this.#doubtThere = null;
     this.#changed();
     if (!fromPrimary) return;
@@ -464,6 +474,7 @@ export class Session extends EventTarget {
       return;
     }
     const fresh = ack.tokens.slice(known);
+    this.#mayBeBehind = false;
     if (ack.tokens.length > 0) this.#acked = this.#place.shown = true;
     if (fresh.length > 0) {
       const won = this.chain.won(fresh);

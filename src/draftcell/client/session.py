@@ -155,6 +155,7 @@ class PhoneSession:
         self._proof_put_off = False  # it could not for a doubt, so it is to be tried again once that lets an ask in
         self._first: Place | None = None  # of a reply that this one has yet to repeat
         self._was_closed = False  # its place, before this session opened it
+        self._may_be_behind = False  # it has been admitted again, and has had no ack since
         self._for_user = request.user is not None
         self._reading = False  # the device's disk, before it asks
         voucher.go_on_from(place.terms)
@@ -316,9 +317,18 @@ class PhoneSession:
         self._was_closed = self._place.closed
         self._places.open(self._place)
 
+    def _reopen_place(self) -> None:
+        """Another run may have had the seat meanwhile, and closed the place at the text that it was shown."""
+        self._may_be_behind = True
+        self._note_shown()
+        self._place.sure = False
+        self._places.open(self._place)
+
     def _close_place(self) -> None:
-        """A session's first ack brings all that is saved, and so all that any run has been shown."""
-        if self._note_shown():
+        """The first ack after an admission brings all that is saved, and so all that any run has been shown."""
+        if self._may_be_behind:
+            self._note_shown()
+        elif self._note_shown():
             self._place.sure = self._place.closed = True
         elif not self.tokens:
             self._place.closed = self._was_closed
@@ -438,7 +448,6 @@ class PhoneSession:
         return vouch
 
     def _admit(self, admit: Admit, by_primary: bool) -> None:
-        moved = self._place.cell != self._cell
         self._place.cell = self._cell  # whichever server says so, this cell has saved the session
         if self._proof_put_off and self._place.length and not self.withheld:
             self._doubt_there = None
@@ -467,8 +476,8 @@ class PhoneSession:
                 now = self._clock.time()
                 self._quoter.remember(admit.session, self.request, self.tokens, self.erasures, now, self.marks)
             self._listener.admitted()
-        elif moved:
-            self._places.store(self._place)
+        else:
+            self._reopen_place()
 
     def _take(self, ack: Ack, by_primary: bool) -> None:
         """An ack is saved whoever sent it, so its tokens count. Only the primary's order does."""
@@ -486,6 +495,7 @@ class PhoneSession:
                 return
             new = new[len(known) :]
         tokens += new
+        self._may_be_behind = False
         if new:
             self._place.shown, self._place.served_on = True, self._clock.date()
         if self._first is not None and not self._may_repeat(self._first, ack.finish):
