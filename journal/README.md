@@ -187,6 +187,7 @@ For the main ideas, read [`flow`](flow.md), [deadlines](deadlines.md), [failover
 - [Faults on real processes](real-faults.md)
 - [The independent check](independent-check.md)
 - [Checks of the promises](promise-checks.md)
+- [An open bug is a known issue, and not an assumption](promises-and-known-issues.md)
 - [Tests that passed by a lucky draw](lucky-draws.md)
 - [Changes to tests, from 5d0f4b5](test-changes.md)
 - [Narrow excuses](narrow-excuses.md)

@@ -9,13 +9,30 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 These known issues have no file here, and are recorded where they were found:
 
-- [A collapse on hosts that withhold CPU](../figures-0.7.0.md#on-busy-hosts)
-- In the full storm day, [stations that run out of CPU](../storm-on-many-machines.md#the-sixth-run-tipped-over), and [too little prefill while a room is lost](../storm-on-many-machines.md#the-seventh-run-met-the-goal-as-recorded)
-- [A wait of about 7 s when all three of a cell's servers ail at once](../test-changes.md)
-- [Refusals under a compulsory system prompt, while a cell serves a model with another chat template](../../docs/rules.md#the-system-prompt)
+- [Tokens that are lost with the primary's zone, just after every copy outside it](../zones.md#what-is-left)
+- [Too little prefill in the full storm day while a room is lost](../storm-on-many-machines.md#the-seventh-run-met-the-goal-as-recorded)
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [After a collapse, `bench` reported the sessions of 16 cells as lost](cells-unread-after-a-surge.md) | open, and only suspected | the bench's checker, in one run of [a surge](surge-collapses-the-stations.md) at full size |
+| [A surge collapses stations that are short of CPU, and they do not recover](surge-collapses-the-stations.md) | open | the full storm day, and then a trial that gave every station four times its riders for 20 s |
+| [A crowd at many stations at once is admitted to three times what their verifiers can serve](crowd-overfills-a-pool.md) | open | a tester of crowds |
+| [Riders who return from a tunnel overfill the caches, and running replies wait](returning-riders-overfill-the-caches.md) | open | testers of crowds and of the pool |
+| [A crowd with penalties makes a healthy verifier pass for a hung one](sampled-crowd-passes-for-a-hang.md) | open | a tester of the engines |
+| [A cell with a dead spare stays stopped if its primary dies during an outage of etcd](dead-spare-and-a-store-outage.md) | open | a tester of long-running fleets |
+| [A compulsory system prompt shuts a cell that gives a model with another template](compulsory-prompt-shuts-a-cell.md) | open | the author of [the operator's rules](../operators-rules.md) |
+| [A station has no notice for as long as its cell is in doubt](no-notice-in-a-doubt.md) | open | the author of [the fix for replaced notices](replaced-notice-in-doubt.md), whose cost it is |
+| [In a large fleet, the error for an unknown session waits for any dead server](error-waits-for-a-dead-server.md) | open | the author of [the fix for forgotten candidates](former-candidate-that-nobody-remembers.md), whose cost it is |
+| [A site that is cut off while another server leads its cell must prefill everything](cut-site-prefills-from-cold.md) | open | the author of [the site disk](../site-disk.md) |
+| [After vLLM restarts, one rider's lost prefix stalls everybody](restarted-vllm-loses-a-prefix.md) | open | a tester of the engines |
+| [The loss of one helper makes a full pool late, if its prompts are short](lost-helper-with-short-prompts.md) | open | a tester of crowds |
+| [With TLS, a full cell's weakest phones resume late after a power cut](power-cut-with-tls.md) | open | [measuring how phones reconnect](../reconnecting.md#what-is-left) |
+| [A failover can break the 5 s and not raise its alert](late-failover-pages-nobody.md) | open | a reader of the manual |
+| [A helper with a real model tokenises its guests' prompts on its event loop](helper-tokenises-on-its-loop.md) | open, and found only by reading | the author of [the phones' accounts](../accounts.md) |
+| [Staff are refused behind the crowd at a station with no verifier](staff-wait-behind-the-crowd.md) | open | a tester of a pilot's operation |
+| [In one storm day, two cells admitted nobody for over 15 s](cells-admit-nobody-in-a-storm.md) | open, and not traced | the bench's checker, in one run of `benchmarks/storm.py 5 88123 1.5` on 0.7.0 |
+| [A disk that is slightly too small deletes and fetches its copy again and again](small-disk-fetches-its-copy-again.md) | open | a tester of the operator's tools |
+| [A refusal says to ask again in 0 ms](refusal-with-no-time-to-retry.md) | open | a tester of the promises, 24 times in one storm |
 | [`apply` deleted saved sessions with no `--deleting`](apply-deleted-sessions-unasked.md) | partly fixed | a tester of the operator's tools |
 | [A right token was in no batch of a run's history](token-in-no-batch.md) | open, and not reproduced | the bench's checker |
 | [A stream of several choices can be cut between two of them](stream-of-several-choices-is-cut.md) | open | a tester of the clients and connectors |
@@ -67,11 +84,12 @@ These known issues have no file here, and are recorded where they were found:
 | [A cell stops if its primary dies just after the record store returns, with another server dead](primary-lost-just-after-a-break.md) | impossible | a review of eased tests. 4e6c0235 had moved a test's kill out of this moment. |
 | [A cut-off site whose two disks were restored serves erased text](restored-site-serves-erased-text.md) | impossible | the simulator's random faults, seed 60003947 |
 | [Some restores can leave a cell with two primaries](two-primaries-unseen.md) | impossible | a reader of the manual |
+| [A gateway's stream ends in a rolling restart if its rider's token has expired](expired-token-ends-a-stream.md) | a stated limit | a tester of the clients and connectors |
 | [One verifier takes too little of two recoveries](one-verifier-ends-a-recovery-early.md) | no longer seen | the full CI |
 | [Large fleets on too few cores were late](large-fleets-on-few-cores.md) | merged | measuring what the fixes cost |
 | [Some waits pass 2 s in a full fleet that has lost a server](late-waits-among-full-heirs.md) | merged | running `full-heirs` on real processes |
 | [Late resumes and waits that were seen once](late-resumes-seen-once.md) | merged | the review of 0.3.0 |
-| [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures | the fourth testers of the core and of the operator's tools |
+| [Old disks brought back erased and expired replies, since the record had no mark](record-without-a-mark.md) | fixed for erasures, and open for expiry | the fourth testers of the core and of the operator's tools |
 | [A cell in doubt gives riders a notice that was replaced](replaced-notice-in-doubt.md) | fixed, or impossible | a tester of the core |
 | [A restored record store allowed two primaries](two-primaries-after-a-restore.md) | fixed, or impossible | the review of 0.3.0 |
 | [A reply expired while its phone was asking for it](expired-while-asking.md) | partly fixed | testers of the core and of moves |

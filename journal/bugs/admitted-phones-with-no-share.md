@@ -67,7 +67,7 @@ The last five tests in `tests/sim/test_shares_kept.py` show it.
 
 ## What no primary can do
 
-A rider who moves in while the shaper cannot be reached gets tokens, but no share until it can. No message can give one, and holding the reply back would break its 5 s as well. A test in `tests/sim/test_what_fixes_left.py` is expected to fail.
+A rider who moves in while the shaper cannot be reached gets tokens, but no share until it can. No message can give one, and holding the reply back would break its 5 s as well. A test in `tests/sim/test_what_fixes_left.py` is expected to fail. So is one in `tests/sim/test_open_stops.py`, whose shaper takes 1.8 s to answer. There a resume could wait for its share, which has not been tried.
 
 One traced phone had an unfinished reply, and why that one was left out was never found. The fix does not depend on which of a phone's sessions is looked at.
 

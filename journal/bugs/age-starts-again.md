@@ -48,7 +48,7 @@ News that comes later does not help: they have served the text by then, and the 
 
 For the third, 0.4.0 saved an erasure as a second of one clock. A folder on unrelated lines has the same bytes whether its session began before that or after. Deleting it loses a saved reply in the second history, and no wait brings the order.
 
-So the promises [assume](../../docs/promises.md#what-is-assumed) that such a cell is put back under a new id, and that the last erasures of 0.4.0 are repeated. A new id keeps the old sessions from being served once the sleepers hear of it. They still leave those disks only a retention later.
+So [the known issues](../../docs/known-issues.md) say to put such a cell back under a new id, and to repeat the last erasures of 0.4.0. A new id keeps the old sessions from being served once the sleepers hear of it. They still leave those disks only a retention later.
 
 ## The tests
 

@@ -52,7 +52,7 @@ It would buy nothing with a deterministic engine, which the promises require: th
 
 A copy that 0.5.0 left is the same, byte for byte, as one whose rider went home, so the same two histories apply.
 
-The promises therefore [assume](../../docs/promises.md#what-is-assumed) a deterministic engine, or a phone that remembers its reply.
+So it stays among [the known issues](../../docs/known-issues.md). A deterministic engine avoids it, and so does a phone that remembers its reply.
 
 ## What could be made rarer
 

@@ -35,7 +35,7 @@ They also stay if an earlier start had failed to read them, since that process m
 
 That cost is left where the cell was recovered without the file. Take two folders of format 3 whose log cannot be read. In one it has only the erased rider's text. In the other it has the last copy of another rider's reply, and reads will work again in ten minutes.
 Names, sizes and errors are the same. To delete or overwrite any of it within the minute loses a saved token in the second, and to leave it keeps erased text in the first. So the server waits, serves none of it, and makes `erase` fail.
-The promises [assume](../../docs/promises.md#what-is-assumed) that the operator replaces such a disk.
+So [the known issues](../../docs/known-issues.md) say to replace such a disk.
 
 The other cases in which the files stay come to the same. A stopped cell, or one in doubt, may lack the text. After any recovery, or any takeover that needed this copy, the cell has merged only the readable part, and nobody knows what the rest held.
 And a process that finds files which an earlier start could not read does not know whether one of those has happened: a takeover leaves no trace of it in the record. A note on the disk would tell it that none had, and would leave the other cases as they are.
@@ -45,3 +45,4 @@ A format with a key for each rider could destroy the key alone. It would not hel
 ## The tests
 
 `test_an_erasure_spares_other_riders_text_that_cannot_be_read_yet` and the next two in `tests/disk/test_sound_files_stay.py`, `tests/sim/test_surplus.py` and `tests/ops/test_erase_spares.py`.
+The first of `tests/disk/test_open_erasures.py` is expected to fail.

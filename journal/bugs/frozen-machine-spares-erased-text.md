@@ -71,7 +71,7 @@ No rule can end it and still spare a later reply:
 | The link returns, at 12:05 by the station | At 12:05 | At 12:05 |
 
 Every machine has the same clocks, files and messages in both, so no lease, revision, saved date or peer can tell them apart.
-Only sparing nothing is safe with any clocks, and then every cut-off site would lose its erased riders' later replies. So [the promises](../../docs/promises.md#what-is-assumed) assume a right date before a freeze. A new `erase` after the thaw mends the case.
+Only sparing nothing is safe with any clocks, and then every cut-off site would lose its erased riders' later replies. So the promises of 0.7.0 assumed a right date before a freeze. A new `erase` after the thaw mends the case.
 An erasure that 0.6.0's command made has no date, and so only the first fix.
 
 ## The third fix

@@ -121,9 +121,10 @@ The checksums could be written anew, but a crash half way would lose the same ro
 So a reader of our own would not be enough. That format has one checksum for a whole write, and the replies that run together share their writes. Rewriting an entry in place can span several sectors, so a power cut could lose all of it.
 Such a folder has all of its cells in the same files, so one stopped cell keeps them.
 
-In both cases the server serves nothing that is erased, and makes `erase` fail. The promises [assume](../../docs/promises.md#what-is-assumed) that the operator makes room.
+In both cases the server serves nothing that is erased, and makes `erase` fail. So [the known issues](../../docs/known-issues.md) say to make room.
 
 ## The tests
 
 `tests/disk/test_overwriting.py` crashes at each step, and has random histories, of which 400 passed once. Each of 13 faults that were planted in the fix fails one of its tests.
+The second of `tests/disk/test_open_erasures.py`, whose disk copies on write, is expected to fail. The folder from before 0.5.0 has only the trial above.
 For the deletions, `test_expired_text_leaves_the_files` and those after it in `tests/disk/test_full_disk.py`, `tests/sim/test_surplus.py`, the last of `tests/sim/test_expiry_on_standbys.py`, and those of a full disk and a killed server in `tests/released/test_upgrade.py`.

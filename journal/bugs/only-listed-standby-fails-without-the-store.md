@@ -33,7 +33,7 @@ A primary's SIGTERM with etcd down still stops the cell, since every handover is
 
 ## The tests
 
-`tests/sim/test_lone_standby.py`. One fails if c ignores what it agreed to. The one whose primary is away from its site is expected to fail.
+`tests/sim/test_lone_standby.py`. One fails if c ignores what it agreed to. The one whose primary is away from its site is expected to fail, and so is that of a claim which timed out, in `tests/sim/test_open_stops.py`.
 
 ## What its tester found
 

@@ -26,6 +26,8 @@ So a design that serves in the first two has two primaries in the third. It must
 
 A wait does not help, since the cut can last as long as the deaths. Reading the store sooner shortens the moment, but a primary can also die while the store is still down.
 
+[A spare that has long been dead](dead-spare-and-a-store-outage.md) is another case, which may have a fix.
+
 The stop could be moved to the second history, if a primary promised to keep its standbys until they trusted the store. That adds a rule to every takeover and still leaves a stop, so it was not built.
 
 ## The test

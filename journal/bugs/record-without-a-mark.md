@@ -1,6 +1,6 @@
 # Old disks brought back erased and expired replies, since the record had no mark
 
-State: fixed for erasures; for expiry, a [stated limit](../../docs/promises.md#what-no-design-can-promise)
+State: fixed for erasures; open for expiry
 
 Since 7ef7207 the store keeps every erasure for good, and the record has no mark ([lines](../lines-and-ranks.md)).
 
@@ -33,3 +33,5 @@ If no current disk is left, a reply that had merely expired can be resumed for u
 
 The record would have to be written each time that the mark rises. That was not built. It makes 57,600 revisions a day in 40 cells, and etcd keeps them all unless it is told to compact.
 A store that was set up for 0.3.0 would in time reach its quota, and no cell could then change hands.
+
+`tests/sim/test_open_retention.py` has the expired reply that returns beside a current store, as an expected failure.

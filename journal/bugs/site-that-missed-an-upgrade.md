@@ -44,8 +44,9 @@ A site of 0.6.0 runs code that has been released. Take one history in which its 
 A later release could reach it only by passing for 0.6.0, which would put servers of two releases into one cell, or by holding the operator's credential for its admin port.
 For a site of any release that is also cut off, the two histories are the same to the last byte.
 If most of a cell's candidates have missed the upgrade, they see a few servers of a later release, and a store that those have fenced. They see just that if those few were upgraded by mistake, and must then serve.
-So the promises [assume](../../docs/promises.md#what-is-assumed) that the operator upgrades or stops each server that `upgrade` names.
+So [the known issues](../../docs/known-issues.md) say to upgrade or stop each server that `upgrade` names.
 
 ## The tests
 
 The last three of `tests/sim/test_other_release.py`.
+In `tests/sim/test_open_retention.py`, the test in which most of a cell misses the upgrade is expected to fail.

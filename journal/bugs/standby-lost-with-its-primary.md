@@ -63,4 +63,4 @@ Without lending, an heir still keeps room for the larger of two cells. Three fle
 One slow standby now sets its whole cell's pace. Without lending, and with a second standby that prefills 10 or 50 times slower, ten riders' first tokens took up to 13 or 89 s, where they had taken 2 s.
 They get no refusal, and `status` gives no cause. No promise breaks, but both should be mended. With tight caches and no lending, one run on real processes gave 21% fewer tokens.
 
-Time ran out before either was mended, and no test shows them.
+Time ran out before either was mended. With the default `losses`, newcomers are now refused in time. With `losses = 2`, the last test in `tests/sim/test_open_crowds.py` shows one who is not, and is expected to fail.
