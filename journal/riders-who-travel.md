@@ -38,6 +38,9 @@ A stream also ends if its reply has left the cell. The second row matters when a
 | The number goes in `Hello` | Not built. A message is an array of fixed length, so every phone would pay for it, and relays would have to carry it. |
 | **A message of its own, before each request** | Kept |
 
+My first version looked only at a seat that had a link. I saw that a waiting request could get there first after a failover, and guessed that the pause in admissions would cover it. A tester showed that it took the seat from 5 of 30 running streams when the primary was killed, and from 6 when it hung. They then failed after 15 s.
+So a seat whose unfinished reply has lost its link, or has just been handed over, is kept from her other requests for 5 s. A rider whose gateway has died, or who stopped a reply just before a failover, may wait that long for her next one.
+
 If a late question from her last station overtakes her return, her live stream ends once, and she continues it. I chose that over a reply that crawls.
 
 ## A dead connection

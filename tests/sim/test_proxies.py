@@ -83,6 +83,27 @@ def test_a_second_request_waits_for_the_first_and_its_holder_is_told():
     assert second.finish()
 
 
+@pytest.mark.parametrize("fault", ["failover", "lost link"])
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_waiting_request_does_not_take_the_seat_of_a_stream_that_is_on_its_way_back(fault, returns):
+    sim = running(1)
+    first = begin(sim)
+    if fault == "failover":
+        sim.faults.kill(old := sim.primary())
+        sim.run_until(lambda: sim.serving() and sim.primary() is not old, 5, "a new primary")
+    else:
+        first.link.close()
+    sim.run_for(0.2)
+    (second := proxy(sim, 2)).send(wire.Ask(1, OTHER))
+    assert second.wait_for(wire.Refuse | wire.Admit) and not second.all(wire.Admit)
+    if returns:
+        (back := proxy(sim, 1, streaming=True)).resume(LONG, len(first.tokens()))
+        assert stay(sim, back, 2).tokens()
+    else:
+        sim.run_for(5)
+        assert second.ask(OTHER)
+
+
 def test_a_reply_goes_on_where_it_is_while_its_first_cell_is_out_of_reach():
     sim = fleet()
     leave(sim, begin(sim))

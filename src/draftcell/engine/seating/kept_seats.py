@@ -87,6 +87,7 @@ class KeptSeats(Clerk):
         seat = self._seats.reserve(session.head.phone, now)
         seat.lost_at, seat.share_serial = now, self._seats.table.serial + 1
         seat.inherited_reply = bool(session.tokens) and not session.finish
+        seat.inherited_session = None if session.finish else session.id
         seat.inherited_end, seat.guessed = bool(session.finish), True
         # One with no tokens may have been refused after it was saved, so it only keeps what is cached already.
         wanted = not session.finish and (seat.inherited_reply or self._prefill.cache.has_begun(session.id))

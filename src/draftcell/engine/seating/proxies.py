@@ -8,7 +8,9 @@ stream. Of two that want the same reply, the latest connection has it. Two that 
 from enum import Enum, auto
 
 from draftcell.engine.seating.connections import PhoneConnection
-from draftcell.protocol.phone import Proxy
+from draftcell.engine.seating.seat import Seat
+from draftcell.protocol.limits import PROMISED_RESUME_S
+from draftcell.protocol.phone import HANDED, Proxy
 
 CONTINUED_ELSEWHERE = "its rider has continued this reply through another connection"
 SEAT_WAIT_S = 0.5
@@ -31,6 +33,21 @@ def claim_of(asker: Proxy | None, holder: Proxy | None, same_reply: bool) -> Cla
     return Claim.GIVE_UP if asker.streaming else Claim.TAKE_OVER
 
 
+def awaited_reply(seat: Seat, served_s: float, now: float) -> bytes | None:
+    """The unfinished reply that a seat is kept for, while its phone may be on its way back after a fault or a handover.
+
+    All of her proxies come back at once. If one that was waiting took the seat, her running stream would wait instead.
+    """
+    session = seat.session
+    if seat.lost_at is not None and now < seat.lost_at + PROMISED_RESUME_S:
+        if session is None:
+            return seat.inherited_session
+        return None if session.finish else session.id
+    if session is not None and seat.running and seat.ticket >= HANDED and served_s < PROMISED_RESUME_S:
+        return session.id
+    return None
+
+
 class Proxies:
     """Owns what each proxy's link last said of itself."""
 
@@ -46,5 +63,9 @@ class Proxies:
     def of(self, connection: PhoneConnection) -> Proxy | None:
         return self._said.get(connection)
 
-    def claim(self, asker: PhoneConnection, holder: PhoneConnection, same_reply: bool) -> Claim:
-        return claim_of(self.of(asker), self.of(holder), same_reply)
+    def claim(self, asker: PhoneConnection, seat: Seat, holder: PhoneConnection, same_reply: bool) -> Claim:
+        """A handover gives the reply to any link of her name. That link holds it only once it says that it streams."""
+        holding = self.of(holder)
+        if holding is not None and seat.ticket >= HANDED and not holding.streaming:
+            holding = None
+        return claim_of(self.of(asker), holding, same_reply)

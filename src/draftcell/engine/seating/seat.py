@@ -54,6 +54,7 @@ class Seat:
     connection: PhoneConnection | None = None
     lost_at: float | None = None  # since when its phone is expected back
     retaken_at: float = -inf  # when a link last took it over, with a reply unfinished
+    inherited_session: bytes | None = None  # the unfinished one that the last primary had for its phone
     inherited_reply: bool = False  # the last primary had begun a reply to its phone, and not ended it
     inherited_end: bool = False  # or had ended it, so that it is owed its last ack at most
     guessed: bool = False  # it was inherited, and its phone has given no sign since

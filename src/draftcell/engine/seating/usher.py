@@ -9,7 +9,7 @@ from draftcell.engine.seating.answers import Answers
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.contests import PHONE_TRIP_S
 from draftcell.engine.seating.desk import Clerk, Desk
-from draftcell.engine.seating.proxies import Claim
+from draftcell.engine.seating.proxies import Claim, awaited_reply
 from draftcell.engine.seating.seat import STARTING, Seat
 from draftcell.protocol.engines import EngineProfile
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
@@ -18,6 +18,7 @@ from draftcell.protocol.phone import (
     Error,
     Request,
     Resume,
+    Wanted,
 )
 from draftcell.sessions.session import Session
 
@@ -79,13 +80,19 @@ class Usher(Clerk):
 
     def gives_way(self, connection: PhoneConnection, ticket: int, session: Session | None, now: float) -> bool:
         """True if another of its rider's proxies keeps the seat. The link has then been told."""
-        seat = self._seats.by_phone.get(connection.phone)
-        holder = seat and self._holder(seat, connection)
-        if not seat or not holder:
+        proxy, seat = self._desk.proxies.of(connection), self._seats.by_phone.get(connection.phone)
+        if proxy is None or seat is None:
             return False
-        claim = self._desk.proxies.claim(connection, holder, same_reply=session is seat.session)
+        awaited = awaited_reply(seat, self._seats.served_s, now)
+        if not proxy.streaming and awaited is not None and (session is None or session.id != awaited):
+            self._answers.wait_for_seat(connection, ticket, now)
+            return True
+        if (holder := self._holder(seat, connection)) is None:
+            return False
+        claim = self._desk.proxies.claim(connection, seat, holder, same_reply=session is seat.session)
         if claim is Claim.WAIT:
-            self._answers.wait_for_seat(connection, ticket, holder, now)
+            self._answers.wait_for_seat(connection, ticket, now)
+            self._send(holder, Wanted())
         elif claim is Claim.GIVE_UP:
             self._answers.end_stream(connection, ticket)
         return claim in (Claim.WAIT, Claim.GIVE_UP)
@@ -116,7 +123,7 @@ class Usher(Clerk):
             seat.retaken_at = now
         if holder is not None and seat.session is not session:
             self._send(holder, Error(seat.ticket, REPLACED, "another session has taken this phone's seat"))
-        elif holder is not None and self._desk.proxies.claim(connection, holder, same_reply=True) is Claim.TAKE_OVER:
+        elif holder is not None and self._desk.proxies.claim(connection, seat, holder, True) is Claim.TAKE_OVER:
             self._answers.end_stream(holder, seat.ticket)
         elif holder is not None:
             self._answers.dismiss(seat, OTHER_LINK)
