@@ -28,7 +28,7 @@ A gateway's phone says that it is a *proxy*, with a random number, and says whet
 | Is a new request | Takes over, and the other's stream ends | Waits |
 | Only goes on with a stream | Ends | Waits |
 
-A stream also ends if its reply has left the cell. The second row matters when a proxy has missed the news, as in a failover.
+A stream also ends if another cell has taken its reply. The second row matters when a proxy has missed the news, as in a failover.
 
 | Option | Verdict |
 | --- | --- |
@@ -41,7 +41,8 @@ A stream also ends if its reply has left the cell. The second row matters when a
 My first version looked only at a seat that had a link. I saw that a waiting request could get there first after a failover, and guessed that the pause in admissions would cover it. A tester showed that it took the seat from 5 of 30 running streams when the primary was killed, and from 6 when it hung. They then failed after 15 s.
 So a seat whose unfinished reply has lost its link, or has just been handed over, is kept from her other requests for 5 s. A rider whose gateway has died, or who stopped a reply just before a failover, may wait that long for her next one.
 
-If a late question from her last station overtakes her return, her live stream ends once, and she continues it. I chose that over a reply that crawls.
+I first ended a stream as soon as another cell asked for its reply, and took a late question for a rarity. It is not: standbys keep each question for a moment, and answer it if they become the primary. The test of journeys then lost a live stream in 8 runs of 8 on a quiet machine, having passed on a busy one.
+So the stream now waits until the other cell reports that it has taken the reply. If no report comes in one or two seconds, it takes the reply back as any phone would.
 
 ## A dead connection
 

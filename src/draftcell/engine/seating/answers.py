@@ -9,7 +9,6 @@ from draftcell.engine.seating.seat import Seat
 from draftcell.protocol.limits import TOO_OFTEN
 from draftcell.protocol.phone import (
     REPLACED,
-    SEAT_IN_USE,
     Error,
     NamingRefuse,
     Refuse,
@@ -38,11 +37,11 @@ class Answers:
             self._scheduler.meter.asks.queued(connection.phone, now + refusal[0])
         self._send(connection, self.put_off(connection, ticket, refusal, now))
 
-    def wait_for_seat(self, connection: PhoneConnection, ticket: int, now: float) -> None:
+    def wait_for_own(self, connection: PhoneConnection, ticket: int, reason: str, now: float) -> None:
         """She is waiting for a request of her own, and not for the cell, so that raises no alert."""
         connection.account.refused(SEAT_WAIT_S, now)
         self._scheduler.meter.asks.left(connection.phone, connection)
-        self._send(connection, self.put_off(connection, ticket, (SEAT_WAIT_S, SEAT_IN_USE), now))
+        self._send(connection, self.put_off(connection, ticket, (SEAT_WAIT_S, reason), now))
 
     def end_stream(self, connection: PhoneConnection, ticket: int) -> None:
         self._send(connection, Error(ticket, REPLACED, CONTINUED_ELSEWHERE))

@@ -8,6 +8,7 @@ from draftcell.engine.seating.answers import MAYBE_LATE, Answers
 from draftcell.engine.seating.connections import PhoneConnection
 from draftcell.engine.seating.desk import Clerk, Desk
 from draftcell.engine.seating.migration import Migration
+from draftcell.engine.seating.proxies import Claim, claim_after_move
 from draftcell.engine.seating.trail import Fate
 from draftcell.engine.seating.usher import Usher
 from draftcell.protocol.peer import Behind, Departure, Fetched, Piece
@@ -40,8 +41,13 @@ class Arrivals(Clerk):
         moved = self._migrations.origin(resume) is not None
         if proxy is not None and ours is not None:
             if proxy.streaming and ours.left and not moved:
-                self._answers.end_stream(connection, resume.ticket)
-                return
+                claim = claim_after_move(ours.left.taken, self._table.age_s(ours.touched))
+                if claim is Claim.GIVE_UP:
+                    self._answers.end_stream(connection, resume.ticket)
+                    return
+                if claim is Claim.WAIT:
+                    self._answers.wait_for_own(connection, resume.ticket, OTHER_CELL, now)
+                    return
             if ours.moves and not proxy.streaming:
                 resume, moved = replace(resume, from_cell=None), False
         if not self._migrations.fetch(Migration(connection, resume), now):
@@ -155,15 +161,10 @@ class Arrivals(Clerk):
                 self._scheduler.start(seat, now, 0.0)
 
     def moved_away(self, phone: str, session_id: bytes, now: float) -> None:
-        """Another cell is about to go on with the reply. A phone that is still here keeps its seat, and resumes.
-
-        A proxy would resume though its rider has gone, and so pull the reply back from her.
-        """
+        """Another cell is about to go on with the reply. A phone that is still here keeps its seat, and resumes."""
         self._migrations.call_off(phone, session_id)
         seat = self._seats.by_phone.get(phone)
         if seat is not None and seat.connection is not None and seat.session and seat.session.id == session_id:
-            if not seat.session.finish and self._desk.proxies.of(seat.connection) is not None:
-                self._answers.end_stream(seat.connection, seat.ticket)
-            elif not seat.session.finish:
+            if not seat.session.finish:
                 self._answers.dismiss(seat, OTHER_CELL)
             self._usher.vacate(seat, now)

@@ -14,6 +14,7 @@ from draftcell.protocol.phone import HANDED, Proxy
 
 CONTINUED_ELSEWHERE = "its rider has continued this reply through another connection"
 SEAT_WAIT_S = 0.5
+TAKEN_WITHIN_S = 2  # by whole seconds, so after one at least
 
 
 class Claim(Enum):
@@ -31,6 +32,16 @@ def claim_of(asker: Proxy | None, holder: Proxy | None, same_reply: bool) -> Cla
     if not same_reply:
         return Claim.WAIT
     return Claim.GIVE_UP if asker.streaming else Claim.TAKE_OVER
+
+
+def claim_after_move(taken: bool, since_s: float) -> Claim:
+    """For a stream whose reply another cell has asked for. It ends only if that cell says that it has taken it.
+
+    The question may be an old one, which a standby kept until it became the primary. Then nobody takes the reply.
+    """
+    if taken:
+        return Claim.GIVE_UP
+    return Claim.WAIT if since_s < TAKEN_WITHIN_S else Claim.CONTEST
 
 
 def awaited_reply(seat: Seat, served_s: float, now: float) -> bytes | None:

@@ -15,6 +15,7 @@ from draftcell.protocol.engines import EngineProfile
 from draftcell.protocol.limits import PROMISED_RESUME_S, SEAT_KEPT_S, TOO_OFTEN
 from draftcell.protocol.phone import (
     REPLACED,
+    SEAT_IN_USE,
     Error,
     Request,
     Resume,
@@ -85,13 +86,13 @@ class Usher(Clerk):
             return False
         awaited = awaited_reply(seat, self._seats.served_s, now)
         if not proxy.streaming and awaited is not None and (session is None or session.id != awaited):
-            self._answers.wait_for_seat(connection, ticket, now)
+            self._answers.wait_for_own(connection, ticket, SEAT_IN_USE, now)
             return True
         if (holder := self._holder(seat, connection)) is None:
             return False
         claim = self._desk.proxies.claim(connection, seat, holder, same_reply=session is seat.session)
         if claim is Claim.WAIT:
-            self._answers.wait_for_seat(connection, ticket, now)
+            self._answers.wait_for_own(connection, ticket, SEAT_IN_USE, now)
             self._send(holder, Wanted())
         elif claim is Claim.GIVE_UP:
             self._answers.end_stream(connection, ticket)
