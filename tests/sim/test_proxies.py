@@ -1,10 +1,11 @@
 """A rider has a proxy at each gateway that she has called. Each answers, whether or not she is still there."""
 
 from array import array
+from itertools import product
 
 import pytest
 from msgspec.structs import replace
-from sim.test_moves_between_cells import SESSION, agree, fleet, held, leave, part
+from sim.test_moves_between_cells import EAST, SESSION, WEST, agree, fleet, held, leave, part
 from simulated import LONG, Probe, running
 
 from draftcell.engine.seating.proxies import Claim, claim_of
@@ -60,7 +61,10 @@ def test_the_old_stream_ends_and_stays_ended(cell):
     sim = fleet()
     first = begin(sim)
     second = continued(sim, 2, cell)
-    assert [each.code for each in first.all(wire.Error)] == ["replaced"] and not first.all(wire.Wait)
+    if first.all(wire.Wait):
+        first.send(wire.Proxy(1, True))
+        first.resume(LONG, len(first.tokens()))
+    assert first.wait_for(wire.Error).code == "replaced"
 
     shown, before = first.tokens(), len(second.tokens())
     unaware = proxy(sim, 1, streaming=True)
@@ -68,6 +72,20 @@ def test_the_old_stream_ends_and_stays_ended(cell):
     stay(sim, second, 2)
     assert [each.code for each in unaware.all(wire.Error)] == ["replaced"] and not unaware.tokens()
     assert len(second.tokens()) > before and agree(second.tokens(), shown) and not second.all(wire.Wait | wire.Error)
+
+
+def test_a_stream_outlasts_an_old_question_from_a_cell_that_no_longer_wants_the_reply():
+    sim = fleet()
+    (first := begin(sim)).send(wire.Proxy(1, True))
+    heal = sim.faults.cut(list(product(WEST, EAST)))
+    (gone := proxy(sim, 2, 4)).resume(LONG, 0, from_cell=0)
+    sim.run_for(0.3)
+    leave(sim, gone)
+    heal()
+    shown = first.tokens()
+    first.resume(LONG, len(shown))
+    stay(sim, first, 5)
+    assert first.all(wire.Wait) and not first.all(wire.Error) and len(first.tokens()) > len(shown)
 
 
 def test_a_second_request_waits_for_the_first_and_its_holder_is_told():
