@@ -51,6 +51,7 @@ My wrong guesses:
 - I first took a thousandth off all the time since the store's last answer, for drift. After a day's cut that is 86 s, even if the news then comes at once. It now comes off each peer's reading, which is renewed, and off the store's only if there is no peer.
 - I first kept only the last reading. One answer that lies in a socket just before a cut would then make every birth of that cut early. The best of the last eight counts.
 - I first sent the date as a message of its own on each new link. That changed a race in a test of a slow server's recovery, which it then led. The greeting now carries it.
+- I counted the command and its one server as two clocks, and took a user's erasures to arrive in the order of their dates. A tester of saved state broke both on real servers.
 - A birth is a pair, or a number from 0.7.0. With a range on that number, msgspec 0.23 crashes in the garbage collector.
 
 ## What it costs

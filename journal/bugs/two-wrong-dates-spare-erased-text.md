@@ -10,6 +10,10 @@ A site is cut off, and both of its machines restart with their dates an hour ahe
 
 One machine that runs etcd and every server is the same case, if its date was ahead and has been put back, and no server that holds the reply answers the command. That was found by reading. A SQLite store notes its latest date, and is safe.
 
+A tester of saved state found a like case on the command's side. `erase` ran on a cut-off server that had restarted an hour behind, and counted that machine twice. Such an erasure now has no date, unless that server has heard another's.
+**One case of one wrong date is left:** the command runs on etcd's machine, whose date is behind, and reaches no server. It exits with 1, and `--id` then keeps the early date. A new `erase` takes the text.
+Giving no date whenever only the store answers would end it, and lose later replies with right dates each time that the desk reaches no server. Telling whether etcd is on the command's machine was not tried.
+
 ## What was tried
 
 The first trial had only the store's date and the server's own, and one wrong date was enough. Asking the site's other machine ended that. For both:
@@ -28,4 +32,4 @@ Without the last row, the site could find its error when it next reads the store
 
 ## The test
 
-`tests/sim/test_frozen_clocks.py` has it as an expected failure.
+`tests/sim/test_frozen_clocks.py` has the site as an expected failure, and `tests/ops/test_erase_dates.py` the command.

@@ -97,6 +97,7 @@ def test_it_is_the_latest_that_any_clock_gives_and_never_this_machines_alone(run
     [
         (900, 100, [100, 100], 100),
         (900, 100, [100], 900),
+        (5, None, [5], None),
         (900, None, [100, 100, 100], 900),
         (100, 100, [100, 100, 900], 100),
         (900, 100, [100, 100, 900], 100),
@@ -114,6 +115,11 @@ def test_two_servers_outvote_a_date_that_is_ahead_and_no_single_machine_can_put_
 def test_a_server_that_answers_alone_speaks_for_its_peers_too():
     alone = ServerDate(5, of_peers=100)
     assert erasure_date(5, None, [alone]) == 100 and erasure_date(5, 5, [alone, ServerDate(5)]) == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-wrong-dates-spare-erased-text.md")
+def test_a_command_on_etcds_machine_that_reaches_no_server_is_not_misled_by_its_date(run):
+    assert run(NOW, SILENT)[1] >= [NOW + 3600], "that machine is an hour behind"
 
 
 def test_an_erasure_that_only_the_store_has_is_unfinished(run, capsys):

@@ -70,6 +70,13 @@ def test_only_a_phone_that_has_seen_a_users_mark_learns_when_she_was_erased_sinc
     assert Erasures().since_marks([(ada, b"a guess")]) == {b"a guess": inf}
 
 
+def test_so_does_one_whose_mark_came_between_two_erasures_that_arrived_out_of_order():
+    erasures = Erasures((ada := owner("ada")) + new_id(NOON + 60, 1))
+    mark = erasures.mark(ada)
+    erasures.add(ada + new_id(NOON, 1))
+    assert erasures.erased_on(ada, mark) == NOON
+
+
 def test_a_birth_is_rounded_down_and_an_erasures_date_up():
     assert (
         born_on(new_birth(NOON + 0.03), for_user=True)

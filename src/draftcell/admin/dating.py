@@ -23,7 +23,8 @@ def erasure_date(own: float, store: float | None, servers: list[ServerDate]) -> 
 
     The command and the store may run on any server's machine, so it takes two servers to outvote a date.
     """
-    if store is None and not servers:
+    alone = len(servers) < 2 and not any(server.of_peers > 0 for server in servers)
+    if store is None and alone:  # a server that has heard no other may be the command's own machine
         return None
     theirs = sorted(server.date for server in servers)
     dates = [server.born_on for server in servers] + ([] if store is None else [store])

@@ -11,7 +11,7 @@ those sums, and send only the parts that differ. Erasures are always packed end 
 
 import hashlib
 from collections.abc import Callable, Iterable, Iterator
-from itertools import groupby
+from itertools import chain, combinations, groupby
 from math import inf
 from operator import itemgetter
 
@@ -26,6 +26,7 @@ from draftcell.sessions.births import born_on, date_of, outlives
 from draftcell.sessions.converted import reaches
 
 MOST_A_WRITE = 100  # etcd takes 128 steps in a transaction
+MOST_OUT_OF_ORDER = 5  # of one user's newest erasures, which may have reached a cell in any order
 EMPTY_SUM = bytes(SUM_BYTES)
 NO_SUMS = EMPTY_SUM * PARTS
 
@@ -137,9 +138,11 @@ class Erasures:
     def erased_on(self, user: bytes, mark: bytes) -> float:
         """The latest date of that user's erasures since she had that mark. Only one who has seen it learns anything."""
         ids = sorted(self.ids(user), key=lambda each: (date_of(each) < inf, date_of(each)))
-        for known in range(len(ids), -1, -1):
-            if self._mark_after(user, ids[:known]) == mark:
-                return max(map(date_of, ids[known:]), default=-inf)
+        newest = ids[-MOST_OUT_OF_ORDER:]
+        any_of_those = (list(some) for count in range(len(newest) + 1) for some in combinations(newest, count))
+        for since in chain(any_of_those, (ids[known:] for known in range(len(ids)))):
+            if self._mark_after(user, [each for each in ids if each not in since]) == mark:
+                return max(map(date_of, since), default=-inf)
         return inf
 
     def since_marks(self, marks: Iterable[Mark]) -> dict[bytes, float]:
