@@ -17,7 +17,9 @@ from draftcell.settings import RecordSettings
 
 @asynccontextmanager
 async def with_password(tmp_path):
-    etcd = SimpleNamespace(password="old", login_s=0.0, slow_for_new=False, warm=set(), file=tmp_path / "password")
+    etcd = SimpleNamespace(
+        password="old", login_s=0.0, denied="", slow_for_new=False, warm=set(), file=tmp_path / "password"
+    )
 
     async def handle(request):
         if request.path.endswith("txn"):
@@ -32,6 +34,8 @@ async def with_password(tmp_path):
                 return web.json_response({"error": "etcdserver: authentication failed"}, status=400)
         elif request.path.endswith("txn") and request.headers["Authorization"] != etcd.password:
             return web.json_response({"error": "etcdserver: invalid auth token"}, status=401)
+        elif etcd.denied and etcd.denied in await request.text():
+            return web.json_response({"error": "etcdserver: permission denied"}, status=403)
         return web.json_response(EMPTY | {"token": etcd.password})
 
     etcd.file.write_text("old")
@@ -61,6 +65,16 @@ async def test_a_wrong_password_is_refused_although_the_old_one_no_longer_works(
         etcd.file.write_text("new")
         await store.reload(etcd.settings)
         assert await store.read(0) is None
+
+
+@pytest.mark.parametrize("denied", ["request_range", "request_put"])
+@in_loop
+async def test_so_is_a_user_who_may_not_read_or_write(tmp_path, denied):
+    async with with_password(tmp_path) as (etcd, store):
+        etcd.password, etcd.denied = "new", denied
+        etcd.file.write_text("new")
+        with pytest.raises(UserError, match="needs a role that can read and write"):
+            await store.reload(etcd.settings)
 
 
 @in_loop

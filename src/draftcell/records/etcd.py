@@ -17,7 +17,7 @@ from draftcell.net.tls import client_context
 from draftcell.ports import ErasureWrite, Reading, StoredErasures
 from draftcell.protocol.erasures import ERASURE_BYTES
 from draftcell.records.etcd_connections import Connections
-from draftcell.records.etcd_member import SILENT, WRONG_PASSWORD, EtcdCredentials, EtcdMember, Range, Transaction
+from draftcell.records.etcd_member import NO_ROLE, REFUSALS, SILENT, EtcdCredentials, EtcdMember, Range, Transaction
 from draftcell.records.pacing import StorePace
 from draftcell.records.store import (
     ANSWER_WITHIN_S,
@@ -91,6 +91,8 @@ class EtcdStore(Store):
                     if set(after.values()) == {SILENT}:
                         after = await self._survey(spare, patient=False)
                 _check_change(before, after, moving)
+                for member in [each for each in spare if isinstance(after[each.url], Identity)][:1]:
+                    await self._check_writes(member)
             self._settings, self._files, self.certificate_ends_at = settings, files, ends_at
             if moving:
                 connections.keep_to(settings.etcd)
@@ -105,6 +107,13 @@ class EtcdStore(Store):
                 member.close()
             if elsewhere:
                 await connections.close()
+
+    async def _check_writes(self, member: EtcdMember) -> None:
+        """A role that may only read would show at the next failover."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._pace.patience_s):
+                if await member.transact(self._empty_write()) == NO_ROLE:
+                    raise UserError(f"records: etcd answers, but {NO_ROLE}")
 
     async def survey(self, patient: bool) -> dict[str, Identity | str]:
         return await self._survey(self._members, patient)
@@ -188,9 +197,12 @@ class EtcdStore(Store):
         return f"etcd keeps over {MOST_REVISIONS:,} old revisions, and takes no writes once full. Run it with {flags}"
 
     async def probe(self, expected: Identity | None = None) -> None:
+        await self._call(self._empty_write(), expected)
+
+    def _empty_write(self) -> Mapping[str, object]:
+        """One that etcd judges as a write, and never makes."""
         never = self._equal(LINEAGE, "MOD", mod_revision="-1")
-        put = _put(self._key(LINEAGE))
-        await self._call({"compare": [never], "success": [put], "failure": self._reads(LINEAGE)}, expected)
+        return {"compare": [never], "success": [_put(self._key(LINEAGE))], "failure": self._reads(LINEAGE)}
 
     async def close(self) -> None:
         for member in self._members:
@@ -282,13 +294,13 @@ def _put(key: str, value: bytes = b"") -> object:
 
 
 def _check_change(old: dict[str, Identity | str], new: dict[str, Identity | str], moving: bool) -> None:
-    """Anything will do in the place of a store that does not answer, but for a password that etcd has refused."""
+    """Anything will do in the place of a store that does not answer, but for credentials that etcd has refused."""
     before, after = _clusters(old), _clusters(new)
     if before and not after:
         changed = "URLs" if moving else "certificates and password"
         raise UserError(f"records: etcd takes the old {changed}, but not the new: {new.popitem()[1]}")
-    if not after and WRONG_PASSWORD in new.values():
-        raise UserError(f"records: etcd answers, but {WRONG_PASSWORD}")
+    if not after and (refusal := next((why for why in new.values() if why in REFUSALS), None)):
+        raise UserError(f"records: etcd answers, but {refusal}")
     if moving and before and after - before:
         raise UserError("records.etcd: this is another cluster, and the old one still answers. Stop that one first")
 

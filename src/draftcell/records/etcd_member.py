@@ -31,16 +31,16 @@ ANOTHER_ERA = "every connection to it was lost since this was decided"
 SILENT = "no answer in time"
 UNAVAILABLE = "HTTP 503"  # as in an election
 OWN_CLIENT = "its JSON gateway cannot reach it. If that lasts, etcd's certificate needs clientAuth beside serverAuth"
-WRONG_PASSWORD = "it does not accept records.user with the password in records.password_file"
+NO_ROLE = "records.user needs a role that can read and write every key under records.prefix"
 # What etcd says, and what to do about it. The first that matches is used.
 CAUSES = {
     "HTTP 404": "it has no JSON gateway there. Name etcd's client port (2379 by default), and not its peer port. "
     "If etcd 3.4 reads a config file, set enable-grpc-gateway: true in it",
     "HTTP 421": "it answers 421 to this host name. Add the name to its --host-whitelist, or use one that is there",
     "user name is empty": "it has authentication on: set records.user and records.password_file",
-    "authentication failed": WRONG_PASSWORD,
+    "authentication failed": "it does not accept records.user with the password in records.password_file",
     "authentication is not enabled": "it has authentication off: remove records.user",
-    "permission denied": "records.user needs a role that can read and write every key under records.prefix",
+    "permission denied": NO_ROLE,
     "database space exceeded": "it is over its quota: compact and defragment it, then disarm its alarm",
     "too many requests": "it has more requests than it can take",
     "CommonName of client": "with authentication on, it takes only a records.tls.cert that has no common name",
@@ -48,6 +48,18 @@ CAUSES = {
     '"connection closed"': OWN_CLIENT,
     "_ALERT_": "it wants a records.tls.cert from an authority that it trusts, with clientAuth among its usages",
 }
+# The causes that lie in a server's own credentials, and so do not pass by themselves.
+REFUSALS = [
+    CAUSES[sign]
+    for sign in (
+        "user name is empty",
+        "authentication failed",
+        "authentication is not enabled",
+        "permission denied",
+        "CommonName of client",
+        "_ALERT_",
+    )
+]
 
 
 # The gateway leaves out whatever is zero, false or empty, and sends numbers as strings.
