@@ -30,3 +30,8 @@ Two new messages between servers. A drain or a return home between such stations
 ## The tests
 
 The last two in `tests/sim/test_last_verifiers.py`.
+
+## During a pilot
+
+A tester of this fix cut a station off from the verifiers of `[model]`, and left it a pilot's. It kept its cell, its riders waited for good, and newcomers got the pilot's model. The rule had asked whether any engine was in reach.
+It now asks for the servers that are to run the cell's own model, and so does the question to its standbys. On real processes the riders then waited 3.0 s. `test_so_does_one_that_reaches_only_a_pilots_verifiers` in `tests/sim/test_last_verifiers.py` shows it. A newcomer who asks in those seconds still gets the pilot's model.

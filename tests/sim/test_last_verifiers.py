@@ -1,7 +1,11 @@
 """A station with no verifier makes do with slow ones, and gives its cell up if it reaches none."""
 
 import pytest
+from msgspec.structs import replace
 from simulated import events, fleet, flowing, longest_gap_s
+
+from draftcell.lab.sim import switching
+from draftcell.settings import PilotSettings
 
 GPU = {"max_batch": 16, "fixed_ms": 30, "prefill_token_ms": 0.02, "cache_tokens": 200_000}
 STEADY = {"count": 4, "reply_tokens": 3000, "channel": 1}
@@ -81,6 +85,19 @@ def test_a_station_that_reaches_no_verifier_hands_over_and_gets_its_cell_back_on
     repair()
     sim.run_until(lambda: sim.primary() is sim.machines["s0"], 30, "the cell to go home")
     assert len(flowing(sim)) == 4
+
+
+def test_so_does_one_that_reaches_only_a_pilots_verifiers():
+    absent = [{"server": number, "verifier": {"absent": True}} for number in range(4)]
+    sim = fleet(GPU, STEADY, {"cell": 3, "count": 1}, servers=8, lend=True, stations=absent)
+    sim.run_for(8)
+    model = replace(sim.fleet.model, seed=sim.fleet.model.seed + 1)
+    switching.switch(sim, sim.fleet.model, PilotSettings(stations=("s3",), servers=("s6", "s7"), model=model))
+    since_s, epoch = sim.now_s, sim.record(0).epoch
+    cut_from_the_verifiers(sim, "s0")
+    sim.run_for(30)
+    assert flowing(sim) >= {0, 1, 2, 3} and longest_gap_s(sim, since_s) < 5
+    assert sim.primary().name != "s0" and sim.record(0).epoch == epoch + 1
 
 
 def test_a_cell_stays_where_it_is_if_no_standby_reaches_a_verifier_either():

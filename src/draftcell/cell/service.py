@@ -310,13 +310,23 @@ class Service:
         may_pass = stalls.repeated_s > HEARTBEAT_S if stalls.crawling else own.starved
         plight = self._plight(now, own, relays)._replace(second=second, unshaped=unshaped, may_pass=may_pass)
         if self._resources.model.absent:
-            plight = plight._replace(verifiers=self._nearby(), stranded=self.engines.known and not self.engines.given)
+            plight = self._with_verifiers(plight)
         self.handover.consider(now, own, plight._replace(batches=own.batches, sync_s=own.sync_s))
         self.helpers.batch_s = own.batches.most_s if own.batches.recent else 0.0
         if self.handover.reason:
             self._resources.leaving = self._context.cell, now
         self.scheduler.deadlines.leaving = self.helpers.leaving = self.handover.leaving
         self.scheduler.deadlines.outgrown = self.guard.outgrown
+
+    def _with_verifiers(self, plight: Plight) -> Plight:
+        """A station that reaches only another model's verifiers is stranded too, as during a pilot."""
+        nearby, pilots = self._nearby(), self._resources.pilot_servers
+        dark = self.engines.known and not self.engines.given
+        if dark or not pilots or not self.engines.known:
+            return plight._replace(verifiers=nearby, stranded=dark)
+        piloted = self._context.cell in self._resources.pilot_cells
+        own = pilots if piloted else [name for name in nearby if name not in pilots]
+        return plight._replace(verifiers=own, stranded=not any(helper.name in own for helper in self.helpers.up()))
 
     def _plight(self, now: float, own: Condition, relays: list[str]) -> Plight:
         """A process that wakes finds everything overdue, so its verifier, disk and links are timed from then."""
