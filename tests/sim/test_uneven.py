@@ -85,16 +85,16 @@ def test_an_app_that_restarts_gets_the_rest_of_its_reply_from_a_process_with_no_
 
 @pytest.mark.parametrize("call_us", [45, 49, 52])
 def test_a_process_that_is_far_too_slow_keeps_the_2_s_except_as_it_hands_over(call_us, monkeypatch):
-    """Whether a wait across its handover passes 2 s turns on a few calls more or less. The next test has that bug."""
+    """Whether a wait across a handover passes 2 s turns on a few calls more or less. The next test has that bug."""
     judge = Waits.judge
 
-    def judge_all_but_the_handover(waits, reply, end_s, epoch=0):
-        if epoch == 2 and reply.epoch < 2:
+    def judge_all_but_handovers(waits, reply, end_s, epoch=0):
+        if epoch > max(reply.epoch, 1):
             assert end_s - reply.progress_s < 2.5
         else:
             judge(waits, reply, end_s, epoch)
 
-    monkeypatch.setattr(Waits, "judge", judge_all_but_the_handover)
+    monkeypatch.setattr(Waits, "judge", judge_all_but_handovers)
     riders = {"count": 500, "join_s": [0, 2], "reply_tokens": 1000}
     running(riders, max_batch=32, fixed_ms=20, hardware=Hardware(call_s=call_us * 1e-6), for_s=10).conclude()
 
