@@ -49,9 +49,10 @@ Of 1,564 fresh seeds from 101000000 at f6f69d26, 10 failed, 3 of them about text
 
 | Seeds | Result | Test |
 | --- | --- | --- |
-| 77001165, 302000019, 311000031, 311000229, 330000290, 330000956 | They pass. | Each must pass. |
+| 302000019, 311000031, 311000229, 330000290, 330000956 | They pass. | Each must pass. |
 | 330000571, 330000935 | They pass, but were never traced, so their runs may only have shifted. | Each must pass. |
-| 77000466 `hub` | A wait of 2.16 s. It began 1.8 s after its cell's return to the hub, and a second cell returned 0.3 s into it. The verifier has one slot. Not traced further. | These four share one expected failure, since a run that shifts may pass with no fix. All four run, and any harm to text fails the test. |
+| 77000466 `hub` | A wait of 2.16 s. It began 1.8 s after its cell's return to the hub, and a second cell returned 0.3 s into it. The verifier has one slot. Not traced further. | These five share one expected failure, since a run that shifts may pass with no fix. All five run, and any harm to text fails the test. |
+| 77001165 `notices` | It passed. At 28a7863f it had a wait of 11 s, from [a return to a hub whose cache was full](return-to-a-hub-with-a-full-cache.md). | The same |
 | 82000005 `sited` | A resume 12.4 s late, in [a doubt](replies-wait-in-doubt.md) | The same |
 | 321000137 `third` | A wait of 2.4 s | The same |
 | 321000471 `notices` | A cell showed no token. | The same |

@@ -10,7 +10,6 @@ from draftcell.verifier.shares import cache_shares
 
 PASSED_OVER = {77001724: "notices", 77001780: "hub"}
 ONCE_LATE = {
-    77001165: "notices",
     302000019: "models",
     311000031: "hub",
     311000229: "hub",
@@ -18,7 +17,7 @@ ONCE_LATE = {
     330000935: "hub",
     330000956: "second",
 }
-STILL_LATE = {77000466: "hub", 82000005: "sited", 321000137: "third", 321000471: "notices"}
+STILL_LATE = {77000466: "hub", 77001165: "notices", 82000005: "sited", 321000137: "third", 321000471: "notices"}
 
 
 def keep_their_times(seeds):

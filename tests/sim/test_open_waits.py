@@ -5,12 +5,13 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-from sim.test_two_losses import ROOMS
-from simulated import fleet, running
+from sim.test_two_losses import LATE, ROOMS
+from simulated import fleet, running, scenario
 
-from draftcell.lab.scenario.spec import load_scenario
+from draftcell.lab.scenario.spec import VerifierSpec, load_scenario
 from draftcell.lab.sim.machine import Hardware
 from draftcell.lab.sim.run import simulate
+from draftcell.lab.sim.trial import Trial
 from draftcell.lab.sim.world import ViolationError
 from draftcell.settings import ControlSettings
 
@@ -32,6 +33,22 @@ def test_replies_resume_after_a_power_cut_that_empties_every_cache():
     repair = sim.faults.inject("power_cut")
     sim.run_for(2)
     repair()
+    sim.conclude()
+
+
+@pytest.mark.xfail(strict=True, raises=LATE, reason="return-to-a-hub-with-a-full-cache.md")
+def test_a_cell_returns_to_its_hub_only_once_the_cache_has_room_for_its_rider():
+    newcomer = {"cell": 0, "count": 1, "join_s": [3.5, 3.6], "prompt_bytes": 5000, "reply_tokens": 600}
+    neighbours = {"cell": 6, "count": 6, "prompt_bytes": 1200, "reply_tokens": 300}
+    groups = [group | {"draft_tokens_s": 3} for group in (newcomer, neighbours)]
+    plan = scenario(*groups, servers=6, stations=[{"server": 0, "cells": [0, 6]}])
+    verifier = VerifierSpec(max_batch=1, fixed_ms=60, prefill_token_ms=0.1, cache_tokens=4000)
+    sim = Trial(replace(plan, verifier=verifier), ControlSettings(), Hardware(workers=2), seed=1)
+    sim.run_for(2)
+    wake = sim.faults.inject("hang_worker")
+    sim.run_for(3)
+    wake()
+    sim.run_for(12)
     sim.conclude()
 
 
@@ -69,9 +86,9 @@ def test_replies_resume_in_time_after_a_hang_among_slow_verifiers_with_prompts_w
 
 
 def test_turns_go_on_when_a_full_helpers_guests_go_to_its_heir():
-    scenario = late_fleet("paused-standby")
-    faults = [replace(fault, at_s=11.44) for fault in scenario.faults]
-    assert simulate(replace(scenario, seed=844334, duration_s=15.5, faults=faults), ControlSettings()).held
+    plan = late_fleet("paused-standby")
+    faults = [replace(fault, at_s=11.44) for fault in plan.faults]
+    assert simulate(replace(plan, seed=844334, duration_s=15.5, faults=faults), ControlSettings()).held
 
 
 def test_a_slow_stations_session_does_not_bounce_between_helpers_that_lack_too_much_of_it():
