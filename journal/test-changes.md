@@ -855,9 +855,12 @@ Two narrower rules were tried. One wanted a forecast of three times the limit, a
 | Tests of overlapping losses | **Stricter.** They run with `losses = 1` too. Most then fail, and are [expected to](bugs/one-loss-too-many.md). Those with 2 are as they were. The two that lose most of a pool fail even with 2, and were left. | They fail today. |
 | `chaos` | Three storms in four have the default `losses`, where none had. So do half of the pressures with two strikes. No random draw moved, but such a seed's run can. | |
 | A stalling primary with hung standbys | A new expected failure holds that history to the promised 5 s. The test that allows 9.6 s stays, to show that the cell comes back at all. | It fails today, and passes with [a trial fix](bugs/stalling-primary-with-hung-standbys.md#what-is-left). |
-| Refusals by [an heir](bugs/full-cell-shuts-its-heir.md#a-bound-on-the-heirs-refusals) and [a drain](bugs/draining-cell-refuses-riders.md#the-test) | Each has a bound again, of the checker's 15 s for a dark cell. That is looser than the heir's 7 s of old, which fails today at 7.9 s. | No fault was planted. The drain with `losses = 2` would fail both of its bounds. |
-| [Late seeds](bugs/seeds-that-still-fail.md#replayed-for-080) | Eight must pass, and four share an expected failure. A late seed no longer ends the run of those after it. | |
-| A process that is far too slow | **Changed.** It passed at its one speed by luck. It now has three, two of which were late. The wait across its handover may take 2.5 s, which is [an open bug](bugs/handover-before-a-first-token.md), and all others 2 s. That bug's expected failure tries forty speeds, for sixteen, so that it cannot pass by chance. | All three fail if seats do not follow the CPU. |
+| Refusals by [an heir](bugs/full-cell-shuts-its-heir.md#a-bound-on-the-heirs-refusals) and [a drain](bugs/draining-cell-refuses-riders.md#the-test) | Each has a bound again, of the checker's 15 s for a dark cell. That is looser than the heir's 7 s of old, which fails today at 7.9 s. | The heir's test fails if no turns are set aside for its own cell, since another cell's rider is then refused. The drain with `losses = 2` would fail both of its bounds. |
+| [Late seeds](bugs/seeds-that-still-fail.md#replayed-for-080) | Seven must pass, and five share an expected failure. One of the five had to pass at first, and then showed [a new bug](bugs/return-to-a-hub-with-a-full-cache.md), which has a script of its own. A late seed no longer ends the run of those after it. | |
+| A process that is far too slow | **Changed.** It passed at its one speed by luck. It now has three, two of which were late. A wait across a handover may take 2.5 s, which is [an open bug](bugs/handover-before-a-first-token.md), and all others 2 s. That bug's expected failure tries forty speeds, for sixteen, so that it cannot pass by chance. | All three fail if seats do not follow the CPU. |
+| The default's goodput with trees | New. It must be over six sevenths of what `floor_tokens_s = 2` gives, which is all that the test of its rivals runs. It is 98% and 90%. | No fault was planted. |
+| `spans` ends on Ctrl-C | Restored. The test undoes a shell's ignoring of that signal before it starts the command. | No fault was planted. |
+| The count of what seeds draw | It no longer runs a thousand fleets of late erasures, whose results it ignored. It took over five minutes, and takes 17 s. | |
 | Tests' folders | A test that passes has its folder deleted at once. Each etcd had left 125 MB. | |
 
 Two allowances remain, since the promises name them. A slow, paused or cut-off verifier counts as lost. And a standby's loss earns 5 s if the pool has also lost a server that was not the cell's standby or reserve, since a standby is a helper too.

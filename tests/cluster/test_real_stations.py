@@ -42,3 +42,10 @@ def test_a_fault_lists_the_cells_of_a_server_that_was_too_busy_to_say_what_it_le
     plan = load_scenario(scenario(tmp_path, 4, phones=[PHONES | {"count": 5}], faults=faults))
     run_bench(plan, Setup(), tmp_path, hear_nothing_from_the_home)
     assert [row["leads"] for row in results(tmp_path)[1] if row["event"] == "fault"] == [[0]]
+
+
+def test_a_fault_lists_the_cells_in_which_it_strikes_only_standbys(tmp_path):
+    faults = [{"at_s": 2, "kind": "kill", "servers": [1, 2], "for_s": 1}]
+    plan = scenario(tmp_path, 4, servers=4, phones=[PHONES | {"count": 5}], faults=faults)
+    draftcell("bench", plan, "--out", tmp_path)
+    assert [(row["leads"], row["backs"]) for row in results(tmp_path)[1] if row["event"] == "fault"] == [([], [0])]

@@ -33,6 +33,12 @@ def test_flow_passes_the_ceiling_for_chains_and_its_rivals(scenario, part, steps
         assert rival.held and rival.goodput_tokens_s < report.goodput_tokens_s
 
 
+@pytest.mark.parametrize("scenario", [ranked(), small("ranked-token-cost")])
+def test_keeping_every_reader_in_text_costs_the_default_at_most_a_seventh_of_those_tokens(scenario):
+    default, least_floor = run(scenario), run(scenario, floor_tokens_s=2)
+    assert default.held and default.goodput_tokens_s > 6 / 7 * least_floor.goodput_tokens_s
+
+
 def test_the_rivals_gain_from_trees_and_from_choosing_across_the_batch():
     assert (
         run(ranked(), "fifo", draft_length=7, tree_tokens=16).goodput_tokens_s

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import json
 import re
+import signal
 import threading
 import time
 from contextlib import AsyncExitStack, contextmanager
@@ -148,7 +149,9 @@ def test_a_hubs_workers_give_their_records_for_totals_and_spans(tmp_path, monkey
 
         refusing.set()
         assert fleet.run("spans", url, "--once").returncode == 1
+        inherited = signal.signal(signal.SIGINT, signal.default_int_handler)  # a background job would ignore Ctrl-C
         sender = fleet.children.start("spans", *DRAFTCELL, "spans", url, "--every-s", 0.1, "--fleet", fleet.file)
+        signal.signal(signal.SIGINT, inherited)
         until(lambda: "has not taken" in fleet.log("spans"))
         refusing.clear()
         until(lambda: len(spans_in(bodies)) >= 3)
@@ -157,7 +160,7 @@ def test_a_hubs_workers_give_their_records_for_totals_and_spans(tmp_path, monkey
 
         assert fleet.run("erase", "rider-ada").returncode == 0
         assert list(usage(fleet, "rider")) == ["rider-bo"]
-        sender.process.terminate()
+        sender.process.send_signal(signal.SIGINT)
         sender.process.wait()
     assert sorted(span.trace_id[4:].hex() for span in spans_in(bodies)) == sorted(tokens)
     for span in spans_in(bodies):
