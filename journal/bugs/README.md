@@ -21,6 +21,7 @@ These known issues have no file here, and are recorded where they were found:
 | [A crowd with penalties makes a healthy verifier pass for a hung one](sampled-crowd-passes-for-a-hang.md) | open | a tester of the engines |
 | [A cell with a dead spare stays stopped if its primary dies during an outage of etcd](dead-spare-and-a-store-outage.md) | open | a tester of long-running fleets |
 | [A compulsory system prompt shuts a cell that gives a model with another template](compulsory-prompt-shuts-a-cell.md) | open | the author of [the operator's rules](../operators-rules.md) |
+| [A primary judges another model's request by its own model](primary-misjudges-another-models-request.md) | open | a tester of the fixes to lending |
 | [A station has no notice for as long as its cell is in doubt](no-notice-in-a-doubt.md) | open | the author of [the fix for replaced notices](replaced-notice-in-doubt.md), whose cost it is |
 | [In a large fleet, the error for an unknown session waits for any dead server](error-waits-for-a-dead-server.md) | open | the author of [the fix for forgotten candidates](former-candidate-that-nobody-remembers.md), whose cost it is |
 | [A site that is cut off while another server leads its cell must prefill everything](cut-site-prefills-from-cold.md) | open | the author of [the site disk](../site-disk.md) |
@@ -28,6 +29,8 @@ These known issues have no file here, and are recorded where they were found:
 | [The loss of one helper makes a full pool late, if its prompts are short](lost-helper-with-short-prompts.md) | open | a tester of crowds |
 | [With TLS, a full cell's weakest phones resume late after a power cut](power-cut-with-tls.md) | open | [measuring how phones reconnect](../reconnecting.md#what-is-left) |
 | [A failover can break the 5 s and not raise its alert](late-failover-pages-nobody.md) | open | a reader of the manual |
+| [A wait for a first token is lost at an outage or a failover](first-wait-is-lost-in-an-outage.md) | open | a tester of the live page |
+| [The live page understates outages, and shows one that there is not](live-page-misleads-in-an-outage.md) | open | testers of the live page and of a pilot's operation |
 | [A helper with a real model tokenises its guests' prompts on its event loop](helper-tokenises-on-its-loop.md) | open, and found only by reading | the author of [the phones' accounts](../accounts.md) |
 | [Staff are refused behind the crowd at a station with no verifier](staff-wait-behind-the-crowd.md) | open | a tester of a pilot's operation |
 | [In one storm day, two cells admitted nobody for over 15 s](cells-admit-nobody-in-a-storm.md) | open, and not traced | the bench's checker, in one run of `benchmarks/storm.py 5 88123 1.5` on 0.7.0 |

@@ -38,3 +38,7 @@ A copy of the log, usually up to 4 MB, is kept in memory.
 
 The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.
 There is now no limit of 16 MiB. Each sweep reads the logs back whole, and a change to a segment shows in its time or size. One that is made in the same instant as the server's own write leaves the same time and size as none, so it is found only by the next read or start, and other servers then supply what it cost.
+
+## A lead
+
+A tester read that `OpenFile.put_back` copies a block which the disk cannot read as zeros, and keeps no original. That needs another program to have moved the file, too. It was not reproduced, and has no test.

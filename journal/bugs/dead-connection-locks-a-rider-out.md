@@ -22,4 +22,4 @@ While another request of hers waits, the connection that has her seat is probed,
 
 ## What it cost
 
-It needs Linux. Behind a proxy that ends TCP, it is the proxy that must give a dead connection up.
+It needs Linux. Behind a proxy that ends TCP, it is the proxy that must give a dead connection up. No test shows that, since to the gateway such a connection is a live one.

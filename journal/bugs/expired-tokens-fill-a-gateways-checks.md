@@ -22,4 +22,4 @@ Tokens that the cell has taken before, new ones, and those that claim to have ex
 
 ## What it cost
 
-A flood of forged tokens that claim to be valid can still delay new tokens, though not those that the gateway knows.
+A flood of forged tokens that claim to be valid can still delay new tokens, though not those that the gateway knows. `tests/gateway/test_open_checks.py` has that as an expected failure.

@@ -22,4 +22,4 @@ For a gateway's request, a cell that has once taken the reply starts from its ow
 
 ## What it cost
 
-Nothing. A station that has never served the response still needs the cells that it came through.
+Nothing. A station that has never served the response still needs the cells that it came through. A test of that in `tests/sim/test_open_stops.py` is expected to fail.

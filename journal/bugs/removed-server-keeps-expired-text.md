@@ -29,4 +29,4 @@ The copy stays while the record counts on it, or waits for it for the notice, an
 
 ## The tests
 
-`tests/sim/test_removed_servers.py`. In the tester's case the text had gone after 31 s.
+`tests/sim/test_removed_servers.py`. In the tester's case the text had gone after 31 s. The server that cannot read etcd is an expected failure in `tests/sim/test_open_retention.py`.

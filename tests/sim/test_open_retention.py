@@ -1,8 +1,9 @@
-"""Text that should be gone, and comes back or stays after a restore or an upgrade."""
+"""Text that should be gone, and comes back or stays after a restore, an upgrade or a removal."""
 
 from open_bugs import open_bug, promised
 from sim.test_expiry_by_line import QUIET, ask_and_leave, backed_up_with_a_reply, restart_from, resumable
 from sim.test_other_release import restart_on
+from sim.test_removed_servers import RETENTION_S, returns_after_its_removal
 from simulated import running
 
 from draftcell.sessions.erasures import owner
@@ -32,3 +33,13 @@ def test_most_of_a_cell_serves_no_erased_text_after_it_has_missed_an_upgrade(mon
     wake()
     sim.run_for(6)
     promised(not (sim.machines["s0"].node.cells[0].serving and resumable(sim)), "the erased reply is served")
+
+
+@open_bug("removed-server-keeps-expired-text")
+def test_a_removed_server_drops_expired_text_although_it_cannot_read_the_store():
+    sim, removed = returns_after_its_removal()
+    sim.faults.cut_from_records(removed)
+    sim.run_for(3)
+    assert removed.node.copies[0].table
+    sim.run_for(3 * RETENTION_S)
+    promised(not removed.node.copies[0].table, "it still has the text after three retentions")

@@ -1,5 +1,6 @@
 """Cells and requests that stop or wait after a fault that the promises cover. Each names its file in journal/bugs."""
 
+import pytest
 from open_bugs import open_bug, promised
 from sim.test_limits_of_time import known
 from sim.test_lone_standby import without_s1
@@ -7,6 +8,7 @@ from sim.test_moves_between_cells import begin, leave, part
 from sim.test_moves_between_cells import fleet as two_sides
 from sim.test_notices_in_doubt import told, without_the_home
 from sim.test_open_crowds import longest_wait_s
+from sim.test_proxies import continued
 from sim.test_slow_shaper import slow_down
 from sim.test_surplus import fill_disk, held_by
 from simulated import LONG, Probe, fleet, flowing, running
@@ -67,6 +69,16 @@ def test_a_resume_of_an_unknown_session_gets_its_error_although_a_far_server_is_
         sim.run_for(1)
     assert probe.all(wire.Wait | wire.Error)
     promised(probe.all(wire.Error), "after 10 s it is still told to wait")
+
+
+@pytest.mark.parametrize("cut", [False, pytest.param(True, marks=open_bug("moved-response-needs-its-first-cell"))])
+def test_a_response_goes_on_at_a_new_station_whether_or_not_its_first_cell_is_in_reach(cut):
+    sim = two_sides()
+    leave(sim, begin(sim))
+    assert leave(sim, continued(sim, 2, 2))
+    if cut:
+        part(sim)
+    promised(continued(sim, 3, 4, for_s=6).tokens(), "it waits for its first cell")
 
 
 @open_bug("cut-site-prefills-from-cold")
