@@ -24,6 +24,7 @@ from draftcell.gateway.pool import PhonePool
 from draftcell.gateway.responses.body import ResponseBody
 from draftcell.gateway.responses.continuing import OTHER_MODEL, Continuation
 from draftcell.gateway.responses.memory import ResponseMemory
+from draftcell.gateway.responses.renewing import renewing
 from draftcell.gateway.riders import RIDER, GatewayRider, Riders
 from draftcell.gateway.sending import api_error, deliver, send
 from draftcell.gateway.stations import CellModel, Stations
@@ -197,7 +198,7 @@ class Gateway:
             try:
                 conversation = self._writer.conversation(http)
                 response = await continuation.resume(client, model, conversation, rider.streamed, call)
-                with continuation.renewing(client):
+                with renewing(client, continuation.bookmark):
                     return await send(http, response, call, streamed=True)
             finally:
                 client.leave()

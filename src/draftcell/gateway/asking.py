@@ -15,7 +15,8 @@ from draftcell.gateway.errors import from_client
 from draftcell.gateway.metrics import MeteredRequest
 from draftcell.gateway.pool import SEAT_WITHIN_S, PhonePool
 from draftcell.gateway.responses.bookmark import Bookmark
-from draftcell.gateway.riders import RIDER
+from draftcell.gateway.responses.renewing import renewing
+from draftcell.gateway.riders import RIDER, once_her_seat_is_free
 from draftcell.gateway.sending import send
 from draftcell.gateway.stations import CellModel
 from draftcell.gateway.writing import SHORT_TOKENS, Asked, Incoming, Writer
@@ -50,7 +51,7 @@ class Asker:
         request, ask = asked.choices[0].request, partial(self._ask, incoming, asked)
         if RIDER not in incoming.http:
             return await self._tiers[asked.body.tier].run(request.text, ask, request.secret)
-        return await incoming.http[RIDER].run(incoming.http, request.key, ask)
+        return await incoming.http[RIDER].run(incoming.http, request.key_name, ask)
 
     async def _ask(self, incoming: Incoming, asked: Asked, client: Client) -> web.StreamResponse:
         http, call, body, model = incoming.http, incoming.call, asked.body, asked.model
@@ -60,7 +61,8 @@ class Asker:
             """A phone has one seat, so the choices run in turn. Part of the answer is made, so they wait for room."""
             for choice in others:
                 request = _unless_erased_since(reply, choice.request)
-                call.replies.append(await self._admitted(asked, request, client, call, math.inf))
+                admitted = partial(self._admitted, asked, request, client, call, math.inf)
+                call.replies.append(await once_her_seat_is_free(admitted, math.inf))
                 yield ReplyReading(call.replies[-1], choice.chat, repeatable=RIDER in http)
 
         # The status is held back until here, so that a refusal is one that the caller's library retries.
@@ -76,7 +78,7 @@ class Asker:
                 return await send(http, asked.shape(source), call, body.stream)
             source.bookmark = Bookmark.of(reply.saved, first.chat, model.wording, asked.prompt_tokens, body)
             source.streamed = http[RIDER].streamed
-            with http[RIDER].reading(reply.saved.session, http):
+            with http[RIDER].reading(reply.saved.session, http), renewing(client, source.bookmark):
                 return await send(http, asked.shape(source), call, body.stream)
         finally:
             call.replies[-1].cancel()

@@ -1,6 +1,7 @@
 """A rider's `Idempotency-Key`. The same key and body name the same session at the cell, through any gateway."""
 
 import dataclasses
+import secrets
 from hashlib import sha256
 
 import msgspec
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 
 from draftcell.gateway.bodies import WantedReply, decode_body
 from draftcell.protocol.marks import ONLY_SAVED
+from draftcell.protocol.phone import KEY_NAME_BYTES
 from draftcell.protocol.wording import Wording
 
 HEADER = "Idempotency-Key"
@@ -32,11 +34,16 @@ def seed_of(key: bytes) -> int:
 
 
 def keyed(choices: list[WantedReply], key: bytes, wording: Wording) -> list[WantedReply]:
-    """A key finds only what the same model gave. Another's tokens would be spelled wrong, and have the wrong name."""
+    """A key finds only what the same model gave. Another's tokens would be spelled wrong, and have the wrong name.
+
+    A reply that is made anew gets a new id. The first may live on in a cell that it moved to, with another text.
+    """
     model = wording.template.to_bytes(4) + wording.name.to_bytes(4)
 
     def with_key(choice: WantedReply, index: int) -> WantedReply:
-        circle = choice.request.circle and replace(choice.request.circle, key=key + model + index.to_bytes(4))
+        name = key + model + index.to_bytes(4)
+        assert len(name) == KEY_NAME_BYTES
+        circle = choice.request.circle and replace(choice.request.circle, key=name + secrets.token_bytes(4))
         return choice._replace(request=replace(choice.request, circle=circle))
 
     return [with_key(choice, index) for index, choice in enumerate(choices)]

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextlib import ExitStack, asynccontextmanager, contextmanager
 from dataclasses import dataclass
 from functools import partial
+from typing import TypeVar
 
 from aiohttp import web
 
@@ -34,6 +35,7 @@ PRESS_EVERY_S = 0.5
 IDLE_S = 60.0
 SWEEP_EVERY_S = 5.0
 
+T = TypeVar("T")
 MakeClient = Callable[[str | TokenSource], Client]
 
 
@@ -95,7 +97,7 @@ class GatewayRider:
             holder = self._holder = SeatHolder(http)
             self.proxy.wanted = holder.wanted
             try:
-                return await _once_her_seat_is_free(partial(use, client), until)
+                return await once_her_seat_is_free(partial(use, client), until)
             finally:
                 self._holder = None
                 self.proxy.let_go()
@@ -131,7 +133,7 @@ class GatewayRider:
                 del self._readers[reply]
 
 
-async def _once_her_seat_is_free(ask: Callable[[], Awaitable[web.StreamResponse]], until: float) -> web.StreamResponse:
+async def once_her_seat_is_free(ask: Callable[[], Awaitable[T]], until: float) -> T:
     """Her request at another gateway may have it. This one then waits as it would behind one here."""
     while True:
         try:

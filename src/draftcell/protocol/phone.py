@@ -18,6 +18,7 @@ SESSION_ID_BYTES = 12
 OWNER_BYTES = 12  # of the hash that stands for a name
 USUAL_REQUEST_FIELDS = 5
 USUAL_DECODING_FIELDS = 5
+KEY_NAME_BYTES = 28  # of a request's key. Any more only give its session an id of its own.
 MOST_USERS = 64  # in one enquiry
 NOTICE_MARK = "\ufdd2"  # in a request, this and a notice's version stand for its text
 STAMP_MS = 65_536  # stamps are milliseconds modulo this
@@ -126,6 +127,10 @@ class Request(Struct, array_like=True, frozen=True, omit_defaults=True, gc=False
     @property
     def key(self) -> bytes | None:
         return self.circle.key if self.circle else None
+
+    @property
+    def key_name(self) -> bytes | None:
+        return self.key and self.key[:KEY_NAME_BYTES]
 
     @property
     def common(self) -> int:

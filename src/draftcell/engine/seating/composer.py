@@ -106,7 +106,7 @@ class Composer:
     def compose(self, phone: str, ask: Ask, charge: Charge) -> Request:
         """Text is charged for as it is looked up, so a request that then fails has paid too."""
         asked = self._unerased(phone, ask.request)
-        if asked.key is not None and (first := self._first_with(asked.key, phone, charge)) is not None:
+        if asked.key_name is not None and (first := self._first_with(asked.key_name, phone, charge)) is not None:
             return first.head.request
         if asked.key is not None and asked.prompt == ONLY_SAVED:
             raise UnknownKeyError("no saved request has that key")
@@ -128,7 +128,7 @@ class Composer:
         """The phone's session that has that key. Of two whose asks crossed, it is the longer."""
         saved = self._table.owned_by({owner(phone)})
         charge(sum(MESSAGE_S + len(each.head.request.text) * READ_BYTE_S for each in saved))
-        keyed = [each for each in saved if each.head.request.key == key and self.owned(phone, each.id)]
+        keyed = [each for each in saved if each.head.request.key_name == key and self.owned(phone, each.id)]
         return max(keyed, key=lambda session: len(session.tokens), default=None)
 
     def _unerased(self, phone: str, request: Request) -> Request:

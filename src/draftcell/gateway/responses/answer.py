@@ -117,8 +117,8 @@ class Response(Answer):
     def keep(self) -> None:
         """A call that was broken off is left out, since no prompt could show it."""
         reply, streamed, part = self._reading.reply, self._source.streamed, None
-        if streamed is not None:
-            streamed.note(reply.saved, self._last_made)
+        if streamed is not None and self._source.bookmark is not None:
+            streamed.note(self._source.bookmark, reply.saved, self._last_made)
         if self._conversation is None:
             return
         if streamed is not None and self._head["status"] in ("in_progress", "failed"):

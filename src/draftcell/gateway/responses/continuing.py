@@ -4,9 +4,7 @@ The events follow from the saved tokens alone, read one at a time, so every gate
 resumes its session or fails. It has no prompt, so it cannot ask anew.
 """
 
-import asyncio
-from collections.abc import AsyncIterator, Iterator
-from contextlib import contextmanager
+from collections.abc import AsyncIterator
 from http import HTTPStatus
 from typing import NamedTuple, Self
 
@@ -26,7 +24,6 @@ from draftcell.gateway.responses.memory import IN_PATH, Conversation, Opening
 from draftcell.gateway.responses.streamed import Streamed
 from draftcell.gateway.stations import CellModel
 
-RENEW_EVERY_S = 3.0
 OTHER_MODEL = "this station does not give the model that began that response"
 
 
@@ -67,7 +64,7 @@ class Continuation(NamedTuple):
         opening = await conversation.opening(bookmark.id)
         # A reply that has no token yet would otherwise be given whatever model this cell has.
         saved = Saved(bookmark.session, bookmark.cell, wording=astuple(bookmark.wording))
-        if (shown := streamed.all_shown(bookmark.session, self.query.starting_after)) is not None:
+        if (shown := streamed.all_shown(bookmark, self.query.starting_after)) is not None:
             saved = saved._replace(length=shown.length, text_hash=shown.text_hash, key=shown.key)
         call.replies.append(reply := client.resume(saved, all_shown=shown is not None))
         try:
@@ -86,23 +83,6 @@ class Continuation(NamedTuple):
         source = Source(reading, _no_others(), body, model.name, bookmark.prompt_tokens, call.began, bookmark, streamed)
         echo, history, reached = opening or Opening(UNKNOWN_ECHO, [], -1)
         return Response(echo, history, conversation, source, self.query.starting_after, reached)
-
-    @contextmanager
-    def renewing(self, client: Client) -> Iterator[None]:
-        """The id names the first cell for good. That cell's pointer to the reply must last as long as the reply."""
-        saved = Saved(self.bookmark.session, self.bookmark.cell)
-
-        async def keep_renewing() -> None:
-            while True:
-                client.renew(saved)
-                await asyncio.sleep(RENEW_EVERY_S)
-
-        renewals = asyncio.create_task(keep_renewing())
-        try:
-            yield
-        finally:
-            renewals.cancel()
-            client.renew(saved)
 
 
 async def _no_others() -> AsyncIterator[ReplyReading]:
