@@ -95,8 +95,8 @@ async def test_a_key_covers_what_a_body_means_and_not_how_it_is_written():
             options = {"headers": {"Idempotency-Key": "1"}}
             await sdk_for(rider).post("/chat/completions", cast_to=object, content=each.encode(), options=options)
         first, again, other = [each.request for each in cell.heard if isinstance(each, wire.Ask)]
-    assert (first.key, first.seed) == (again.key, again.seed)
-    assert first.key != other.key
+    assert (first.key_name, first.seed) == (again.key_name, again.seed)
+    assert first.key_name != other.key_name
 
 
 @in_loop

@@ -21,6 +21,7 @@ from draftcell.client import Client
 from draftcell.gateway import checks, events, liveness
 from draftcell.gateway.checks import Lane, lane_of
 from draftcell.gateway.responses import memory
+from draftcell.gateway.responses.bookmark import Bookmark
 from draftcell.gateway.stations import CellModel, Stations
 from draftcell.models.notices import Notice
 from draftcell.models.standin.words import Words
@@ -289,7 +290,7 @@ async def test_a_key_finds_no_reply_that_another_model_gave():
         for wording in wordings:
             stations.models = one_station(wording).models
             await sdk_for("ada").chat.completions.create(**CHAT, extra_headers={"Idempotency-Key": "1"})
-    first, restarted, *others = (each.request.key for each in heard(cell, wire.Ask))
+    first, restarted, *others = (each.request.key_name for each in heard(cell, wire.Ask))
     assert first == restarted and len({first, *others}) == 3
 
 
@@ -325,6 +326,45 @@ async def test_a_request_outlasts_a_move_to_a_station_that_has_the_same_model():
     async with serving(stations=(stations := one_station(Wording(name=1)))) as (cell, sdk):
         cell.answer = move
         assert (await sdk.chat.completions.create(**CHAT)).choices[0].message.content == text_of(REPLY)
+
+
+@in_loop
+async def test_a_reply_that_is_made_anew_for_a_key_has_an_id_of_its_own():
+    async with station() as (cell, sdk_for):
+        for _ in range(2):
+            await sdk_for("ada").chat.completions.create(**CHAT, extra_headers={"Idempotency-Key": "1"})
+    first, again = (each.request for each in heard(cell, wire.Ask))
+    assert first.key_name == again.key_name and wire.session_id("ada", first) != wire.session_id("ada", again)
+
+
+@in_loop
+async def test_the_note_of_one_response_does_not_vouch_for_a_later_one_of_the_same_session():
+    async with station() as (cell, sdk_for):
+        first = await (ada := sdk_for("ada")).responses.create(**ASK, store=False)
+        later = Bookmark.read(first.id)._replace(created=int(first.created_at) + 1000)
+        async with await ada.responses.retrieve(later.id, stream=True):
+            assert heard(cell, wire.Resume)[0].position == 0
+
+
+@in_loop
+async def test_a_stream_that_moves_with_its_gateway_renews_its_first_cell():
+    async with station(phones := []) as (cell, sdk_for):
+        cell.stall_at = 2
+        async with await sdk_for("ada").responses.create(**ASK, stream=True):
+            phones[0].move(cell.urls, 1)
+            await cell.hears(wire.Renew)
+    assert heard(cell, wire.Renew)[0].cell == 0
+
+
+@in_loop
+async def test_a_later_choice_outwaits_her_request_at_another_gateway():
+    async with station() as (cell, sdk_for):
+        cell.stall_at = 2
+        stream = await sdk_for("ada").chat.completions.create(**CHAT, n=2, temperature=1, stream=True)
+        cell.answer, cell.stall_at = lambda ticket: wire.Refuse(ticket, 5100, wire.SEAT_IN_USE), None
+        await cell.hears(wire.Ask, 2)
+        cell.answer = None
+        assert sum([bool(chunk.choices[0].finish_reason) async for chunk in stream]) == 2
 
 
 @pytest.mark.xfail(strict=True, raises=openai.APIError, reason="journal/bugs/stream-of-several-choices-is-cut.md")
