@@ -59,6 +59,7 @@ These known issues have no file here, and are recorded where they were found:
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [A cell that is full of long replies admits nobody until one ends](long-replies-keep-a-cell-dark.md) | partly fixed | [random fleets](../quiet-pools.md#dark-cells) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
+| [A cell returns to a hub whose cache has no room for it, and its rider is stuck](return-to-a-hub-with-a-full-cache.md) | open | `chaos` |
 | [By default, a second loss keeps riders waiting for over the promised 5 s](one-loss-too-many.md) | open | the tests of overlapping losses |
 | [A cell stops if its primary keeps stalling while its standbys' verifiers are hung](stalling-primary-with-hung-standbys.md) | partly fixed | the test suite, in the simulator |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
