@@ -7,13 +7,11 @@ A file may name code and tests that a later design has replaced. `git log -- "*N
 
 [What the fixes to waits cost](costs-of-fixing-waits.md), and [the checks of the promises](../promise-checks.md), have pages of their own.
 
-These known issues have no file here, and are recorded where they were found:
-
-- [Tokens that are lost with the primary's zone, just after every copy outside it](../zones.md#what-is-left)
-- [Too little prefill in the full storm day while a room is lost](../storm-on-many-machines.md#the-seventh-run-met-the-goal-as-recorded)
+One known issue has no file here, and is recorded where it was found: [too little prefill in the full storm day while a room is lost](../storm-on-many-machines.md#the-seventh-run-met-the-goal-as-recorded).
 
 | Bug | State | Found by |
 | --- | --- | --- |
+| [Tokens were lost with the primary's zone, just after both standbys](zone-lost-after-both-standbys.md) | partly fixed | a tester of saved state |
 | [After a collapse, `bench` reported the sessions of 16 cells as lost](cells-unread-after-a-surge.md) | open, and only suspected | the bench's checker, in one run of [a surge](surge-collapses-the-stations.md) at full size |
 | [A surge collapses stations that are short of CPU, and they do not recover](surge-collapses-the-stations.md) | open | the full storm day, and then a trial that gave every station four times its riders for 20 s |
 | [A crowd at many stations at once is admitted to three times what their verifiers can serve](crowd-overfills-a-pool.md) | open | a tester of crowds |
@@ -127,7 +125,6 @@ These known issues have no file here, and are recorded where they were found:
 | [An app that had waited out a doubt got another text](ask-in-doubt-names-no-text.md) | fixed | reading the clients |
 | [A hanging dial was not repeated when a restored cell's epoch was lower](hanging-dial-after-a-restore.md) | fixed | `chaos` |
 | [An idle link between servers stays clogged after a cut](idle-link-stays-clogged.md) | fixed | `chaos` |
-| [Tokens were lost with the primary's zone, just after both standbys](zone-lost-after-both-standbys.md) | fixed | a tester of saved state |
 | [A spare kept expired text while etcd was down](spare-keeps-expired-text.md) | fixed | a tester of disks |
 | [A start trusted files that had never been synced](start-trusts-unsynced-files.md) | fixed | a tester of disks |
 | [A new primary refused every newcomer for 10 s](seats-kept-for-riders-who-left.md) | fixed | [a storm day on many machines](../storm-on-many-machines.md) |

@@ -1,6 +1,6 @@
 # Tokens were lost with the primary's zone, just after both standbys
 
-State: fixed
+State: partly fixed
 
 Found by: a tester of saved state, on real processes
 
@@ -19,6 +19,10 @@ The primary feeds a spare outside its zone, and lists that before the reserve. [
 ## What it cost
 
 A fifth copy of each cell, in fleets of two or three zones. No wait that was measured grew.
+
+## What is left
+
+If the spare fails together with both standbys, acks rest on the primary's zone until another server has caught up. [Holding them would break the 2 s.](../zones.md#what-is-left) In the simulator, four riders had up to 122 tokens there alone. `tests/sim/test_open_zones.py` is expected to fail.
 
 ## The tests
 
