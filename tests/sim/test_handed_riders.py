@@ -103,11 +103,12 @@ def test_a_cell_goes_home_though_its_pool_makes_no_copies(monkeypatch):
     sim.conclude()
 
 
-def test_a_late_copy_of_an_older_resume_does_not_restart_a_handed_riders_wait(monkeypatch):
+def counted_s_after_a_late_copy(drain_after_s, monkeypatch):
+    """None if the move caught an ack on its way. Those saved tokens end the rider's wait, so none of it is counted."""
     sim = running()
     probe = Probe(sim)
     probe.ask(LONG)
-    sim.run_for(1)
+    sim.run_for(drain_after_s)
     with monkeypatch.context() as uncached:
         uncached.setattr("draftcell.engine.seating.starts.Starts._start", lambda *_: False)
         drain(sim)
@@ -115,9 +116,17 @@ def test_a_late_copy_of_an_older_resume_does_not_restart_a_handed_riders_wait(mo
         for _ in range(2):
             probe.resume(LONG, 0)
         sim.run_for(0.1)
+    if probe.tokens() != stored(sim, LONG):
+        return None
     service, now = sim.primary().node.cells[0].service, sim.primary().node.cells[0].context.clock.time()
     service.session_manager.starts.advance(now)
-    assert service.scheduler.deadlines.counted_s(now)[service.scheduler.seats.by_phone["probe"].number] > 0.5
+    return service.scheduler.deadlines.counted_s(now)[service.scheduler.seats.by_phone["probe"].number]
+
+
+def test_a_late_copy_of_an_older_resume_does_not_restart_a_handed_riders_wait(monkeypatch):
+    runs = [counted_s_after_a_late_copy(1 + 0.013 * step, monkeypatch) for step in range(4)]
+    counted_s = [each for each in runs if each is not None]
+    assert len(counted_s) > 1 and min(counted_s) > 0.5
 
 
 def test_a_riders_wait_is_handed_on_whole_though_it_has_just_repeated_its_resume():
