@@ -36,7 +36,7 @@ REPLAYS = {  # by seeds: the script, and the edits that undo the fix
     "121 128 202 554 1212 3705": (
         test_weak_phones_resume_in_time_after_a_blink_of_the_power,
         [
-            (Links._outdated, "self.known_epoch > epoch", "False"),
+            (Links._outdated, "line.url != self._members[0]", "True"),
             (Links._learn, "status.epoch > self.known_epoch", "False"),
             (Links._tick, "if not self._lines:", "if False:"),
             (Links._tick, "self._look_out(now - late_s)", "pass"),  # a later fix, which alone would do here
