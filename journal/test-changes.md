@@ -872,3 +872,15 @@ Four other tests had failed now and then. They were read, and not changed:
 - The race in [the alert for a long wait](#the-alert-for-a-long-wait) is out of that test, and the rule that it dropped is tested in virtual time.
 - The count of copies that went from 6 to 8 is exact and uses no clock, and [it was reviewed](#a-reading-of-4b671671-and-6a354701).
 - The test of a refused secret had found [a real bug](bugs/edition-that-nobody-can-take.md), which is fixed.
+
+## Tests that went red as the fixes of 0.8.0 met
+
+| Test | Why it failed | Change | What shows that it can fail |
+| --- | --- | --- | --- |
+| A late copy of an older resume | 09659704 saved a message on each new link, which moved the drain by 4 ms. It then caught an ack on its way. Saved tokens end such a rider's wait, so the case was no longer the one under test. | It drains at four moments, and judges each that catches no ack. There must be two. The limit is the same. | All three such moments count 0 s without the fix of dd9942e7. |
+| The replay of seeds 121 and others | `Links._outdated` was rewritten, so the text to replace was gone. | The same fault is planted in the new text: no link is ever outdated. | The test is that the script fails with it. |
+| The default floor's cost | It compared two runs of one seed, and the one with no floor had gained 0.7%. The default's own goodput was 767.0 at efa200ca, and 766.9 at 28a7863f. | It sums six seeds, and checks the slowest riders in each. The limit is 0.971 where it was 0.98. Each lies 0.004 below what efa200ca gives. | A floor of 7 tokens/s in place of 6 gives 0.949. |
+
+The floor's cost has not grown. Over seeds 0 to 17, the ratio's mean is 0.976 at both commits. It runs from 0.953 to 0.997 by seed, and the old limit failed eleven of those seeds at efa200ca.
+
+The expected failure of a hub whose servers are all starved began to pass. Its one speed was at the edge: at ef936a1c, a call of 67 µs is in time, 69 µs waits 2.02 s, and 83 µs waits 4.8 s. It now tries 67, 74 and 83 µs, so the bug is still shown. The cases that must pass are as they were.

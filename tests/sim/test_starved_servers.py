@@ -60,21 +60,24 @@ EVERY_SERVER = ["s0", "s1", "s2"]
 STILL_LATE = pytest.mark.xfail(strict=True, raises=LATE, reason="starved-servers-in-a-metro.md")
 
 
-@pytest.mark.parametrize(
-    ("names", "call_s"),
-    [
-        (["s0"], STARVED_CALL_S),
-        (EVERY_SERVER, STARVED_CALL_S / 3.5),
-        pytest.param(EVERY_SERVER, STARVED_CALL_S / 3, marks=STILL_LATE),
-    ],
-)
-def test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them(names, call_s):
+def starve_a_hub(names, call_s):
     riders, hub = {"count": 60, "cells": 2, "reply_tokens": 3000}, {"server": 0, "cells": [0, 1]}
     sim = running(riders, stations=[hub], fixed_ms=30, hardware=SOUND, for_s=2)
     for name in names:
         starve(sim.machines[name], call_s)
     sim.run_for(6)
     sim.conclude()
+
+
+@pytest.mark.parametrize(("names", "call_s"), [(["s0"], STARVED_CALL_S), (EVERY_SERVER, STARVED_CALL_S / 3.5)])
+def test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them(names, call_s):
+    starve_a_hub(names, call_s)
+
+
+@STILL_LATE
+def test_they_do_so_when_every_server_loses_still_more():
+    for part in 3, 2.7, 2.4:  # the first is late or not as its run shifts
+        starve_a_hub(EVERY_SERVER, STARVED_CALL_S / part)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="late-resumes-after-a-district-loses-power.md")
