@@ -73,15 +73,14 @@ def test_a_rejection_is_an_outage_only_if_a_harmless_text_is_rejected_too(status
     asyncio.run(run())
 
 
-def test_a_failing_service_costs_a_crowd_one_call_and_the_first_rider_after_its_repair_is_moderated(monkeypatch):
+def test_a_failing_service_costs_no_tls_context_and_no_text_is_judged_by_an_earlier_failure(monkeypatch):
     async def run():
         async with serving() as service:
             service.status_for = lambda text: 503
-            for _ in range(module.MANY_FAILURES):
-                await service.outcomes("Lifts?")
-            assert set(await service.outcomes(*["Lifts?"] * 100)) == {ModerationOutcome.DOWN}
-            assert len(service.texts) == module.MANY_FAILURES + 1 and len(contexts) == 1
-            service.status_for = lambda text: 200
+            for _ in range(5):
+                assert set(await service.outcomes(*["Lifts?"] * 10)) == {ModerationOutcome.DOWN}
+            assert len(service.texts) == 50 and len(contexts) == 1
+            service.status_for = lambda text: 200 if "bomb" in text else 503
             assert await service.outcomes("A bomb?") == [ModerationOutcome.FLAGGED]
 
     contexts = []

@@ -23,8 +23,7 @@ from draftcell.textfile import read_text
 MOST_BYTES = 64 << 10
 MOST_CATEGORIES = 16
 HARMLESS = "When is the next train?"
-MANY_FAILURES = 3  # in a row. Fewer cost only their own requests.
-TRIALS_APART = 1 / 8  # of the timeout, so that a request which waits for one still has time for its own call
+TRIALS_APART = 1 / 8  # of the timeout, so that rejected texts cause few, and none waits long for one
 LOOK_AGAIN_S = 5.0
 REJECTIONS = HTTPStatus.BAD_REQUEST, HTTPStatus.REQUEST_ENTITY_TOO_LARGE, HTTPStatus.UNPROCESSABLE_ENTITY
 
@@ -67,8 +66,8 @@ FAILURES = aiohttp.ClientError, OSError, ValueError, RecursionError, UserError
 class HttpModerator:
     """Owns one process's connections to the service, which it keeps open between calls, and its view of its health.
 
-    A harmless text tells a faulty service from a faulty request. While the service keeps failing, requests share one
-    such trial at a time, and make their own calls only once it has passed.
+    Each request makes its own call, so none is judged by an outage that may have ended. A trial with a harmless text
+    tells a faulty service from a faulty request.
     """
 
     def __init__(self, name: str, fleet: Callable[[], Fleet]) -> None:
@@ -83,7 +82,6 @@ class HttpModerator:
         self._tried_at = -inf
         self._watch: asyncio.Task[None] | None = None
         self._problem = ""  # with the latest call
-        self._failures = 0  # in a row
 
     def screen(self, settings: ModerationSettings, text: str, done: Callable[[ModerationFinding], object]) -> None:
         self._start(self._screen(settings, text, done))
@@ -114,18 +112,17 @@ class HttpModerator:
     ) -> None:
         finding = ModerationFinding(ModerationOutcome.DOWN)
         deadline = asyncio.get_running_loop().time() + settings.timeout_s
-        if self._failures < MANY_FAILURES or await self._tried(settings, deadline) is None:
-            try:
-                async with asyncio.timeout_at(deadline):
-                    finding = await self._post(settings, text)
-                self._note(None)
-            except _RejectedError as error:
-                # A phone can cause this by what it sends, and an outage may let its request through.
-                if not isinstance(await self._tried(settings, deadline), _RejectedError):
-                    logger.warning("%s: the moderation service rejects a text: %s", self._name, error)
-                    finding = ModerationFinding(ModerationOutcome.UNREADABLE)
-            except FAILURES as error:
-                self._note(error)
+        try:
+            async with asyncio.timeout_at(deadline):
+                finding = await self._post(settings, text)
+            self._note(None)
+        except _RejectedError as error:
+            # A phone can cause this by what it sends, and an outage may let its request through.
+            if not isinstance(await self._tried(settings, deadline), _RejectedError):
+                logger.warning("%s: the moderation service rejects a text: %s", self._name, error)
+                finding = ModerationFinding(ModerationOutcome.UNREADABLE)
+        except FAILURES as error:
+            self._note(error)
         done(finding)
 
     async def _tried(self, settings: ModerationSettings, deadline: float | None = None) -> Exception | None:
@@ -154,7 +151,7 @@ class HttpModerator:
         problem = f"the moderation service fails: {str(failure) or 'no answer in time'}" if failure else ""
         if bool(problem) != bool(self._problem):
             logger.warning("%s: %s", self._name, problem or "the moderation service answers again")
-        self._problem, self._failures = problem, self._failures + 1 if failure else 0
+        self._problem = problem
         if problem and (self._watch is None or self._watch.done()):
             self._watch = self._start(self._watch_for_repair())
 
@@ -163,7 +160,7 @@ class HttpModerator:
         while self._problem:
             await asyncio.sleep(LOOK_AGAIN_S)
             if (settings := self._settings()) is None:
-                self._problem, self._failures = "", 0
+                self._problem = ""
             elif self._problem:
                 await self._tried(settings)
 
@@ -174,7 +171,7 @@ class HttpModerator:
         """
         async with self._reading:
             now, known = asyncio.get_running_loop().time(), self._credentials
-            suspect = self._failures > 0 and now > self._read_at + LOOK_AGAIN_S
+            suspect = bool(self._problem) and now > self._read_at + LOOK_AGAIN_S
             if known is None or known.settings is not settings or suspect:
                 known = self._credentials = await asyncio.to_thread(credentials_of, settings)
                 self._read_at = now
@@ -185,6 +182,8 @@ class HttpModerator:
         credentials = await self._current_credentials(settings)
         try:
             return await _call(self._session(fresh=False), credentials, text)
+        except aiohttp.ClientConnectorError:
+            raise
         except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError, aiohttp.ClientConnectionResetError):
             return await _call(self._session(fresh=True), credentials, text)
 
