@@ -572,3 +572,4 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [A gateway refused good requests in four small ways, and hid a cell with no verifier](small-refusals-at-a-gateway.md) | fixed | a tester of outside services, and a tester of the riders' gateway |
 | [A Python client with plain prompts cut replies at the last model's stop strings](plain-prompts-keep-old-stop-strings.md) | fixed while a verifier of the reply's model is in reach, or the app has its `Saved` | a tester of the clients and connectors |
 | [A reply that moved to a station with a small cache, or none, never went on, and shut that station](resume-outgrows-the-stations-cache.md) | fixed | the check of the promises |
+| [A reply that was made anew for a key was spliced with its first copy](remade-reply-shares-an-id.md) | fixed | a tester of the fixes to the riders' gateway |
