@@ -24,6 +24,8 @@ The only check counted the verifiers of the whole file. Primaries, `restart` and
 
 They all use `engine/lending/usable.py`. `editions/coverage.py` refuses an edit that leaves a cell no verifier of its model, or none that is running now, and so does a reload of a fleet that has never had `apply`. `restart` counts no verifier that has yet to start, so the servers that gain one go first. [The journal](../judging-edits.md) has the options.
 
+A tester of that fix found two more forms. One edit could add verifiers and put a pilot on the only running ones, so another station gave the pilot's model for 16 of 44 replies. The running verifier must now be one of the cell's own model. And a drain waited for ever to warm a standby that had a verifier only in the file. A primary now goes by what that server last said of itself.
+
 ## Tests
 
 `tests/settings/test_coverage.py` has the table, and `tests/sim/test_random_edits.py` makes random edits. `tests/sim/test_zones.py` has the zone.

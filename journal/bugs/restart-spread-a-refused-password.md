@@ -21,7 +21,7 @@ A reload always compared its warm connection with a new one, in the same time. I
 
 ## The fix
 
-Before a restart, a server reaches etcd with the files on its disk, and checks its secrets by the rules of a rotation.
+Before a restart, a server reads from etcd and tries a write with the files on its disk, and checks its secrets by the rules of a rotation.
 A reload judges only credentials that have changed, and gives them several tries while the old ones work. It refuses credentials that etcd has refused, whatever became of the old ones, and a user who may not write. At first that covered only a wrong password, until a tester tried a user with no role.
 The first fix did not try unchanged credentials at all. That failed an older test, since the try is also how a reload finds a token from before a restore.
 

@@ -44,9 +44,11 @@ def line(verifiers, pilot=None, lend=True):
         (line("s2 s3"), line("s2 s3", pilot=""), "it takes every verifier of cell 1"),
         (line("s2 s3 s4"), line("s2 s3 s4", pilot=""), None),
         (line("s2 s10 s11"), line("s2 s10 s11", pilot="s10 s11", lend=False), "cell 0 could use none of its servers"),
-        (line("s10 s11"), line("s2 s3"), "cells 0, 1 could use no verifier that is running now"),
+        (line("s10 s11"), line("s2 s3"), "cells 0, 1 would have no verifier that is running now"),
         (line("s10 s11"), line("s2 s11"), None),
-        (line("s10 s11"), line("s2 s3 s10 s11", lend=False), "could use no verifier that is running now"),
+        (line("s10 s11"), line("s2 s3 s10 s11", lend=False), "would have no verifier that is running now"),
+        (line("s2 s3"), line("s2 s3 s4 s5", pilot="s2 s3"), "cell 1 would have no verifier that is running now"),
+        (line("s2 s3"), line("s2 s3 s4 s5", pilot="s4 s5"), None),
         (None, line("s10 s11", lend=False), "would have no verifier"),
     ],
 )

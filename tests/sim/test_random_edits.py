@@ -4,13 +4,13 @@ import random
 
 import pytest
 from msgspec.structs import replace
-from sim.test_engines import BARE, NEW, OLD, models_given, new, started
+from sim.test_engines import BARE, CACHED, NEW, OLD, models_given, new, started
 
 from draftcell.admin.groups import needed
 from draftcell.editions.coverage import uncovered
 from draftcell.errors import UserError
 from draftcell.lab.sim import switching
-from draftcell.settings import PilotSettings, check_verifiers
+from draftcell.settings import OwnVerifier, PilotSettings, check_verifiers
 
 SERVERS, CELLS, EDITS = 11, 3, 4
 
@@ -68,3 +68,12 @@ def test_an_edit_is_refused_or_leaves_every_cell_its_own_model(seed):
         restart_outdated(sim)
         pilots = {cell.id for cell in edit.pilot_cells()}
         assert models_given(sim) == {cell: {NEW if cell in pilots else OLD} for cell in range(CELLS)}
+
+
+def test_a_drain_does_not_wait_to_warm_a_standby_that_has_yet_to_start_its_verifier():
+    bare = [{"server": number, "verifier": {"absent": True}} for number in (1, 2)]
+    sim = started(CACHED, cells=[{"count": 4, "reply_tokens": [200, 500]}], servers=4, stations=bare)
+    sim.reload(replace(sim.fleet, servers=tuple(replace(each, verifier=OwnVerifier()) for each in sim.fleet.servers)))
+    sim.run_for(3)
+    sim.call(home := sim.machines["s0"], home.node.drain)
+    sim.run_until(lambda: sim.primary() is not home, 30, "the cell to move")

@@ -11,8 +11,10 @@ from storage.test_reaching_etcd import EMPTY
 from storage.test_records import closing_store, member
 
 from draftcell.errors import UserError
+from draftcell.net.security import Security
 from draftcell.records.store import TRY_FOR_S
-from draftcell.settings import RecordSettings
+from draftcell.server.preflight import check_credentials
+from draftcell.settings import Fleet, RecordSettings, ServerSettings
 
 
 @asynccontextmanager
@@ -75,6 +77,18 @@ async def test_so_is_a_user_who_may_not_read_or_write(tmp_path, denied):
         etcd.file.write_text("new")
         with pytest.raises(UserError, match="needs a role that can read and write"):
             await store.reload(etcd.settings)
+
+
+@in_loop
+async def test_a_server_does_not_restart_as_a_user_who_may_not_write(tmp_path):
+    async with with_password(tmp_path) as (etcd, _):
+        servers = ServerSettings(name="a"), ServerSettings(name="b")
+        fleet = Fleet(servers=servers, cells=(), records=etcd.settings)
+        config = SimpleNamespace(security=Security(fleet), server=servers[0])
+        await check_credentials(config, fleet)
+        etcd.denied = "request_put"
+        with pytest.raises(UserError, match="could not write to etcd"):
+            await check_credentials(config, fleet)
 
 
 @in_loop

@@ -109,6 +109,10 @@ class Resources:
     corpus: "Corpus | None" = None
     moderator: Moderator | None = None
 
+    def runs_verifier(self, name: str) -> bool:
+        """A server that the fleet file gives one has none until it has restarted."""
+        return self.fleet.has_verifier(name) and self.fingerprints.get(name) != ""
+
     def seats(self) -> int:
         return sum([len(scheduler.seats.by_phone) for scheduler in self.loop.schedulers])
 
@@ -172,7 +176,7 @@ class Service:
         shaper = fleet.url(settings.shaper) if settings.shaper else None
         self.shares = ShareTable(context, primary.epoch, resources.network, shaper, self._shares_applied)
         seats = Seats(controller, self.shares)
-        self.helpers = Helpers(context, primary.epoch, lambda name: resources.fleet.has_verifier(name))
+        self.helpers = Helpers(context, primary.epoch, resources.runs_verifier)
         self.helpers.own_engine = resources.prefill.engine
         self.helpers.own_wording = resources.lender.engine.wording
         self.helpers.nearby = self._nearby

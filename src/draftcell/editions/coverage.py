@@ -29,9 +29,11 @@ def uncovered(old: Fleet | None, new: Fleet, running: Collection[str]) -> Iterat
 
     # Cells follow the new settings at once, but a server gains a verifier only when it restarts.
     served = [cell for cell, names in (usable_verifiers(old) if old else {}).items() if _any_of(names, running)]
-    if cells := [cell for cell in served if usable.get(cell) and not _any_of(usable[cell], running)]:
+    # Until then a pilot's cells may give the usual model, but no other cell may be left to the pilot's servers.
+    meanwhile = {cell: usable[cell] if cell in pilot_cells or not names else names for cell, names in own.items()}
+    if cells := [cell for cell in served if meanwhile.get(cell) and not _any_of(meanwhile[cell], running)]:
         advice = "First add the new verifiers and run `draftcell restart`, and then take the old ones out of use"
-        yield f"{_named(cells)} could use no verifier that is running now. {advice}"
+        yield f"{_named(cells)} would have no verifier that is running now. {advice}"
 
 
 def _any_of(names: Collection[str], running: Collection[str]) -> bool:

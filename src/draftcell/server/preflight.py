@@ -13,7 +13,8 @@ from draftcell.models.standin.recording import load_recording
 from draftcell.models.vllm.process import check_python, find_python
 from draftcell.net.gate import listening_socket
 from draftcell.records.client import opened
-from draftcell.records.store import Identity
+from draftcell.records.etcd_member import NO_ROLE
+from draftcell.records.store import Identity, Store, StoreError
 from draftcell.server.config import Config, check_config
 from draftcell.server.errands import run_errand
 from draftcell.server.reload import check_rotation
@@ -39,8 +40,17 @@ async def check_credentials(config: Config, fleet: Fleet) -> None:
         for _ in range(STORE_TRIES):
             found = await store.survey(patient=False)
             if any(isinstance(each, Identity) for each in found.values()):
+                await _check_writes(store)
                 return
     raise UserError(f"with the files on its disk, it would not reach etcd: {found.popitem()[1]}")
+
+
+async def _check_writes(store: Store) -> None:
+    try:
+        await store.probe()
+    except StoreError as error:  # any other failure is etcd's own, and no worse after a restart
+        if NO_ROLE in str(error):
+            raise UserError(f"with the files on its disk, it could not write to etcd: {NO_ROLE}") from None
 
 
 async def check_start(config: Config, fleet: Fleet) -> None:
