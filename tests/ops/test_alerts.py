@@ -136,7 +136,8 @@ def test_each_other_alert_fires_on_its_trouble(tmp_path):
         recording.hold(0.25, "SharesBroken", edit=lambda real: {n: v + 2 * ("allotted" in n) for n, v in real.items()})
         recording.hold(0.25, "TextsDiffer", edit=lambda real: {n: v + ('"texts"' in n) for n, v in real.items()})
 
-        links.enter_context(RawLink(home.port, fleet.tls)).say(Hello(VERSION, 0, "no token"))
+        for number in range(3):
+            links.enter_context(RawLink(home.port, fleet.tls)).say(Hello(VERSION, 0, f"no token {number}"))
         recording.wait_for('draftcell_concern{cause="denials"')
         recording.hold(3, "PhonesDenied")
 
