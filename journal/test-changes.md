@@ -884,3 +884,6 @@ Four other tests had failed now and then. They were read, and not changed:
 The floor's cost has not grown. Over seeds 0 to 17, the ratio's mean is 0.976 at both commits. It runs from 0.953 to 0.997 by seed, and the old limit failed eleven of those seeds at efa200ca.
 
 The expected failure of a hub whose servers are all starved began to pass. Its one speed was at the edge: at ef936a1c, a call of 67 µs is in time, 69 µs waits 2.02 s, and 83 µs waits 4.8 s. It now tries 67, 74 and 83 µs, so the bug is still shown. The cases that must pass are as they were.
+
+The test of a draining standby's warmth read one moment, at which the standby had to hold over 0.8 of the primary's text. Copies come in bursts, and the part wanders from 0.78 to 0.91 around that moment, with the same mean at efa200ca as now. So it passed about two times in three.
+It now reads twenty moments. Some must be over 0.8, and all over 0.75. With the fix of 0e32d40a taken out, the part is 0.05.

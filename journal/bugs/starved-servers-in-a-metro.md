@@ -90,7 +90,7 @@ It does not cover a primary that is slowed beside sound standbys. They could not
 In `test_they_do_so_when_it_loses_still_more_at_once` the primary becomes 150 to 225 times slower. That used to fail. It passes since one very late tick is now enough for a handover, if the primary's own work caused it, riders are waiting and a standby is far quicker.
 They need to have waited [only 0.7 s](../flat-profiles.md#wrong-guesses), since the next tick will be late too.
 
-One case of `test_riders_keep_their_turns_when_a_hub_loses_the_cpu_with_which_it_admitted_them` is expected to fail too, since 0.7.0. Every server becomes 33 times slower. In 0.6.0's design its longest wait was 1.91 to 2.12 s over eight seeds, and the test's seed passed.
+`test_they_do_so_when_every_server_loses_still_more` is expected to fail too. Every server becomes 33 to 42 times slower. At 33 times, in 0.6.0's design its longest wait was 1.91 to 2.12 s over eight seeds, and the test's seed passed.
 A turn now costs about 2% more calls, and the waits are 1.93 to 2.24 s. With 14% more CPU, all eight pass.
 
 ## A station with no verifier

@@ -709,8 +709,12 @@ def test_a_draining_standby_that_nobody_can_replace_is_kept_warm(lend):
     sim = running(20, servers=2, standbys=1, lend=lend, for_s=1)
     standby = sim.members()[1]
     standby.node.drain()
-    sim.run_for(20)
-    assert standby.node.resources.prefill.cache.held > 0.8 * sim.primary().node.resources.prefill.cache.held
+    sim.run_for(15)
+    parts = []
+    for _ in range(20):  # copies are made in bursts, so one moment says little
+        sim.run_for(0.5)
+        parts.append(standby.node.resources.prefill.cache.held / sim.primary().node.resources.prefill.cache.held)
+    assert min(parts) > 0.75 and max(parts) > 0.8
 
 
 @pytest.mark.parametrize(("riders", "prompt_bytes"), [(8, 600), (30, 200)])
