@@ -46,6 +46,18 @@ def test_other_candidates_recover_a_cell_whose_standbys_cannot_reach_the_store(f
     sim.conclude()
 
 
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_spares_that_recover_a_cell_do_not_wait_for_the_standbys_that_called_on_them(fault):
+    """No reserve could take over instead, since the store is cut off from it too."""
+    sim = running(2, servers=6, for_s=6)
+    record = sim.record(0)
+    for member in (*record.standbys, record.reserve):
+        sim.faults.inject("cut_from_records", sim.machines[member.name])
+    sim.faults.inject(fault)
+    sim.run_for(4)
+    assert len(flowing(sim, 0.5)) == 2
+
+
 def test_a_standby_that_has_lost_the_store_and_a_living_primary_leaves_the_spares_at_rest():
     sim = running(2, servers=7, for_s=3)
     epoch, spare = sim.record(0).epoch, sim.machines["s6"]

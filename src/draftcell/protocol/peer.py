@@ -465,6 +465,7 @@ class Witness(CellMessage):
     damaged: bool = False  # its copy was whole until a write was torn, or a file was spoilt
     holds: bool = False  # any session
     absorbed: bool = False  # it is the primary, and it and its standbys have saved all that the asker held
+    storeless: bool = False  # its last call to the record store failed
 
 
 class Fetch(CellMessage):

@@ -70,6 +70,7 @@ class Poll:
     ignored_s: float = 0.0  # for which those that are awaited have ignored it, and no new process has answered
     cell_site: tuple[str, ...] = ()  # by the fleet file
     tardy: tuple[str, ...] = ()  # far slower to answer than the others
+    store_back: bool = False  # this server has only just reached the store again, and the others will soon do so too
     elsewhere: tuple[str, ...] = ()  # servers that have told a `blank` recovery that they know the cell
     enquiring: tuple[str, ...] = ()  # those that it still gives time to answer
     in_fleet: Callable[[str], bool] = bool
@@ -318,7 +319,8 @@ def _recover(poll: Poll, record: Record) -> EpochClaim | str:
         disk, away = poll.answers[member], member.name != poll.candidates[0]
         spare = member.name not in (electors(poll.stored, disk.known) or record.names)
         behind = any(behind_s(disk.lines, other.lines) > GIVE_UP_S for other in poll.answers.values())
-        unfit = not disk.condition.leads, disk.condition.stalled, spare, not disk.whole, behind
+        cannot_claim = disk.storeless and not poll.store_back
+        unfit = not disk.condition.leads, disk.condition.stalled, cannot_claim, spare, not disk.whole, behind
         running = member in record.members and not record.quorum  # so it has the phones' links, and may take over
         loath = disk.condition.draining, not running, member.name in poll.tardy
         return *unfit, *loath, away, disk.condition.cells, order.index(member.name)

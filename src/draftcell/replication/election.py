@@ -51,6 +51,7 @@ class Election:
         self._enquiry = Enquiry(context)
         self._asked_disk_at = self._summoned_at = self._summon_at = self._offer_at = -inf
         self._ask_marks_at = -inf  # while the store does not answer
+        self._failed_at = -inf  # the last call to the store that did
         self._site_lost_at = inf  # since when neither this server nor its site disk has heard a primary
         self._founded_at = inf  # when it first saw a founding that had gone without some server
         self._current = False  # `stored` is from the latest read
@@ -242,6 +243,7 @@ class Election:
             in_fleet=context.in_fleet,
             covered=context.cover.read,
             tardy=tuple(name for name, took_s in self._took_s.items() if took_s > tardy_s),
+            store_back=now < self._failed_at + PROMISED_RESUME_S,
         )
         founding = poll.record is None and context.me.name in poll.founders[:1] and len(poll.awaited) < 2
         poll = replace(poll, outsiders=self._enquiry.awaited(now)) if founding else poll
@@ -301,7 +303,7 @@ class Election:
         self._context.stored.swap(claim.record, answered, refused)
 
     def _failed(self, reason: str) -> None:
-        now = self._context.clock.time()
+        self._failed_at = now = self._context.clock.time()
         self._busy = self._current = False
         self._poll_at, self._ask_at = now + LATE_S, inf
         self._wait_for(f"{NO_STORE} ({reason})", now)

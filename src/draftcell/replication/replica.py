@@ -253,7 +253,7 @@ class Replica:
         known = newest_of(self.record, context.rival)
         damaged = bool(copy.in_step_epoch) and not copy.whole
         witness = Witness(context.cell, poll, known, lost, copy.whole, context.condition(), *holdings, damaged=damaged)
-        witness.holds = bool(copy.table)
+        witness.holds, witness.storeless = bool(copy.table), bool(context.stored.failure)
         return witness
 
     def _won(self, claim: EpochClaim) -> None:
