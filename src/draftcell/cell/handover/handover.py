@@ -207,6 +207,8 @@ class Handover:
         if cold and (patient or own.draining or not (plight.pooled and 0 < guard.move_s <= guard.most_s)):
             self.unsafe = sessions > 0
             self.held = self.held or f"the sessions are still being prefilled for {name}"
+        if homeward and not guard.successor_has_room():  # the cell is served where it is, and its claim makes room
+            self.held = self.held or f"the cache of {name} has no room for its sessions yet"
         if patient and not successor.linked:
             self.held = self.held or f"phones are still opening spare links to {name}"
         self.held = self.held or successor.unready(sessions, now) or no_room * f"{name} has no room for its sessions"

@@ -105,6 +105,17 @@ class Guard:
         moving = placement.texts and placement.prefill.needed and self._helpers.has_verifier(successor)
         return not moving or self._ready(now)
 
+    def successor_has_room(self) -> bool:
+        """In its cache, for the move that `ready_for` asks about. With lending, what does not fit is checked elsewhere.
+
+        Little prefill may be left although there is nowhere to put it, as when a hub's other workers hold the cache.
+        """
+        if self._latest is None:
+            return True
+        plan = self._latest[1]
+        pool, heirs = plan.move.pool, plan.move.heirs
+        return bool(pool.lenders.any() or not heirs.any() or plan.room.own <= pool.room[heirs].sum())
+
     def line(self, engine: int, now: float) -> Backlog:
         """The least that a new session of that engine would find ahead of it."""
         placement = self._placement
