@@ -63,6 +63,14 @@ def test_a_text_that_is_reopened_shorter_during_a_batch_takes_nothing_from_that_
     assert desk.begin(excerpt(REPLY, 8, 10))().verdicts == [(REPLY[10:11], Finish.NOT_YET)]
 
 
+def test_a_check_needs_none_of_the_tokens_that_only_the_last_primary_had(monkeypatch):
+    desk = Desk()
+    desk.begin(excerpt(REPLY, 0, 20))()
+    monkeypatch.setattr("draftcell.engine.lending.lender.TOP_UPS", 0)  # so a check may prefill nothing
+    for position in 10, 11, 12:  # the first cuts the cached text back
+        assert desk.begin(excerpt(REPLY, position, position))().verdicts[0][0] == [REPLY[position]]
+
+
 def test_a_lender_forgets_a_text_that_is_not_the_primarys_and_checks_the_one_that_it_is_then_sent():
     desk = Desk()
     desk.begin(excerpt(OTHER, 0, 6))()

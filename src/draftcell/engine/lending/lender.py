@@ -333,7 +333,8 @@ class Lender:
         prefill = self._prefill
         if text not in prefill.cache.texts or job.position > len(text.tokens):
             return True
-        lacks = bool(text.shared_missing() or text.own_missing() > most_prefill)
+        beyond = len(text.tokens) - job.position  # tokens that were lost with the last primary, which no check needs
+        lacks = bool(text.shared_missing() or text.own_missing() - beyond > most_prefill)
         if lacks and not (prefill.queue.holds(text) and text.rank == Rank.URGENT):
             prefill.queue.add(text, Rank.URGENT if text.missing() <= most_prefill else Rank.NEEDED)
         return lacks
