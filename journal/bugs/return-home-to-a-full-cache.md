@@ -19,11 +19,14 @@ The home had copied as much as would fit. What was left would have taken 20 ms, 
 With lending off, a cell stays away until its home's cache has room for the peak of its texts (`Guard.successor_has_room`). It claims that room meanwhile, as it did before, so the other workers admit nobody into it.
 With lending, a text that does not fit is checked on a helper. A drain still goes ahead, since its server will stop anyway.
 
+My first form went by the room that the home offers to heirs. On a hub that leaves out what other workers have only claimed, which gives way to admitted texts. So in seed 330000935 of `hub`, a cell never went home to an idle server.
+A helper now also reports the room that it could have (`Stock.most_room`).
+
 ## The test
 
-`tests/sim/test_return_home.py`. Without the fix, the rider waits 8.3 s. With it the cell goes home 7.7 s later, and nobody is late.
+`tests/sim/test_return_home.py`. Without the fix, the rider waits 8.3 s. With it the cell goes home about 7 s later, and nobody is late.
 My first scripts passed without the fix. Several short texts get by on the room that there is, and a much longer one holds the move up with its prefill.
 
 ## What it cost
 
-A return home can come later: by 5 s in that seed. It also waits for the home to grant the claim, which took 0.6 s in one script where there was room.
+A return home can come later: by up to 5 s in that seed.

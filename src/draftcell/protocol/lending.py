@@ -141,6 +141,7 @@ class Stock(CellMessage):
     longest_text: Amount = 0  # of a newcomer's prompt and reply together, that its cache could ever take
     objections: dict[bytes, str] = {}  # since the last answer: the sessions that its engine cannot take, and why
     found: dict[bytes, Amount] = {}  # since the last answer: how much of each newcomer's prompt it had cached already
+    most_room: Amount = 0  # for sessions that move to it, before which all claims give way
 
     @property
     def leaving(self) -> bool:

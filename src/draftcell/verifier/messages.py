@@ -60,3 +60,4 @@ class WorkerTerms(Struct, frozen=True):
     squeezed: bool = False  # some worker's slices exceed its share, so the others should say when they are behind
     ahead: int = 0  # see `Cache`
     may_help: bool = True  # the whole verifier's batches end when they should
+    most_room: int = 0  # that it would be given for admitted texts, since those go before other workers' claims

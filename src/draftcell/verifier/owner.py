@@ -115,11 +115,16 @@ class VerifierOwner:
             squeezed=max(self._excess) > MOST_EXCESS,
             may_help=self.runner.may_help(self._clock.time(), -inf),
             ahead=MOST_AHEAD if self._kept else 0,
+            most_room=self._shared_tokens - sum(each.wants[0] for each in self._demands) + demand.wants[0],
         )
+
+    @property
+    def _shared_tokens(self) -> int:
+        return max(self._verifier.cache_tokens - self._kept - len(self._rooms), 0)
 
     def _room(self, worker: int) -> int:
         """Room goes to one worker only once another has said that it has given it up. Each keeps a token at least."""
-        tokens = max(self._verifier.cache_tokens - self._kept - len(self._rooms), 0)
+        tokens = self._shared_tokens
         free = tokens - sum(self._rooms) + self._rooms[worker]
         room = max(min(cache_shares(self._demands, tokens)[worker], free), 1)
         self._rooms[worker] = max(room, self._demands[worker].room)

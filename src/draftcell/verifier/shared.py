@@ -161,6 +161,7 @@ class SharedVerifier:
         if self.cache_tokens:
             cache.limit = max(terms.room, min(cache.limit, self.prefill.budget.least_limit))
             cache.trim(self._clock.time())
+            self.prefill.budget.most_limit = terms.most_room
 
     def _send(self, rows: list[JobRow]) -> None:
         forgotten, self._forgotten = self._forgotten, []

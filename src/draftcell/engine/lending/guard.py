@@ -113,8 +113,9 @@ class Guard:
         if self._latest is None:
             return True
         plan = self._latest[1]
-        pool, heirs = plan.move.pool, plan.move.heirs
-        return bool(pool.lenders.any() or not heirs.any() or plan.room.own <= pool.room[heirs].sum())
+        if plan.move.pool.lenders.any():
+            return True
+        return all(plan.room.own <= stock.most_room for stock in compress(plan.move.pool.stocks, plan.move.heirs))
 
     def line(self, engine: int, now: float) -> Backlog:
         """The least that a new session of that engine would find ahead of it."""

@@ -145,7 +145,7 @@ class Lender:
         stock.leaving_s = self._leave_by - now if leaving else None
         stock.peak, stock.price, stock.top_up = prefill.budget.peak, self.price, prefill.pace.top_up
         stock.engine, stock.owed = self.engine, prefill.budget.owed(cell, now)
-        stock.longest_text = prefill.budget.longest_text
+        stock.longest_text, stock.most_room = prefill.budget.longest_text, prefill.budget.most_room
         intake = self.texts.intake
         intake.sessions = sessions + self.hosted
         stock.line, stock.uncopied = intake.line(now), intake.uncopied(now, but=cell)

@@ -49,6 +49,7 @@ class CacheBudget:
     def __init__(self, cache: Cache) -> None:
         self.peak = 0  # of the texts that are checked here
         self.workers = 1  # that share the whole cache
+        self.most_limit = 0  # to which a worker's part of it could grow
         self.started = 0  # sessions that this server's cells have ever admitted on this verifier
         self.refusals = 0  # since it last had room for a text
         self.free = 0  # for more text that is only kept warm
@@ -66,6 +67,13 @@ class CacheBudget:
     def room(self) -> int:
         """For text that this verifier might inherit."""
         return max(int(FULL_PART * self._cache.limit) - self.peak, 0)
+
+    @property
+    def most_room(self) -> int:
+        """The same, once all that is only claimed has given way."""
+        if not self._cache.whole:
+            return NO_LIMIT
+        return max(int(FULL_PART * self.most_limit) - self.peak, self.room)
 
     @property
     def kept(self) -> int:
