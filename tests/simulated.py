@@ -160,7 +160,7 @@ def target(request, past_the_end=False):
 class Probe:
     """One link of a phone that says only what the script tells it to. It stays out of the history."""
 
-    def __init__(self, sim, machine=None, name="probe", cell=0, channel=1.0, prefixes=None, tokenizer=0):
+    def __init__(self, sim, machine=None, name="probe", cell=0, channel=1.0, prefixes=None, tokenizer=0, relays=False):
         self.heard = []
         self.reason = ""
         self._sim = sim
@@ -168,7 +168,7 @@ class Probe:
         spec = msgspec.structs.replace(draw_phones(sim.scenario)[0], phone=name, channel=channel, round_trip_ms=10)
         server = sim.fleet.server((machine or sim.primary(cell)).name)
         self.link = sim.stations[cell].dial(spec, sim.fleet.phone_url(server), self)
-        self.send(wire.Hello(wire.VERSION, cell, name, tokenizer, prefixes))
+        self.send(wire.Hello(wire.VERSION, cell, name, tokenizer, prefixes, relays=relays))
 
     def send(self, message):
         self.link.send(wire.encode(message))

@@ -3,8 +3,12 @@
 import random
 
 import pytest
+from folders import piece
+from msgspec.structs import replace
 
+from draftcell.sessions.births import new_birth
 from draftcell.sessions.erasures import ERASURE_BYTES, Erasures, owner, owners, unpack
+from draftcell.sessions.table import Table
 
 A, B, C = (bytes([n]) * 8 for n in (1, 2, 3))
 
@@ -60,3 +64,15 @@ def test_two_copies_agree_once_each_has_taken_the_parts_that_it_lacks(seed):
 
     theirs.add(ours.packed(theirs.lacking(ours.sums)))
     assert (theirs.sums, theirs.packed()) == (ours.sums, b"".join(sorted(every)))
+
+
+@pytest.mark.parametrize("earlier_first", [False, True])
+def test_a_reply_that_keeps_an_earlier_copys_further_tokens_is_as_old_as_that_copy(earlier_first):
+    """Otherwise an erasure between the two would spare those tokens."""
+    earlier = replace(piece(1, stop=9), rank=(1, 1), born=new_birth(1000.0))
+    later = replace(piece(1, stop=3), rank=(2, 1), born=new_birth(2000.0))
+    table = Table()
+    for each in (earlier, later) if earlier_first else (later, earlier):
+        assert table.merge(each)
+    session = table.get(earlier.session)
+    assert (len(session.tokens), session.born) == (9, earlier.born)

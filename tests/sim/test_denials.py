@@ -37,6 +37,15 @@ def test_a_standby_that_missed_a_revocation_cannot_relay_for_that_name():
     assert probe.reason == f"{wire.DENIED}the token has been revoked"
 
 
+@pytest.mark.parametrize(("role", "mark"), [(0, wire.BY_PRIMARY), (1, "")], ids=["the primary", "a standby"])
+def test_only_the_primary_marks_its_denial_as_final(role, mark):
+    sim = running(2, for_s=3)
+    revoke(machine := sim.members()[role])
+    probe = Probe(sim, machine, relays=True)
+    sim.run_for(0.5)
+    assert probe.reason == f"{wire.DENIED}{wire.REVOKED}{mark}"
+
+
 def test_a_reply_outlasts_its_token_through_a_relay_too():
     Probe(sim := running(2, for_s=3)).ask(LONG)
     probe, link = linked_to_a_standby(sim)

@@ -268,12 +268,12 @@ def test_a_rider_who_moves_cannot_fetch_them_from_a_spare_servers_old_disk(prima
     with patch.object(Election, "_ask_for_marks"):  # or the others would tell it of the erasure
         repair()
         sim.run_for(3)
-    assert holders(sim) == ["s5"]
-    if not primary_answers:
-        sim.faults.cut([("s0", "s1")])
-    moved = Probe(sim, cell=1)
-    moved.resume(FINISHED, 0, from_cell=0)
-    moved.wait_for(wire.Error if primary_answers else wire.Wait)
+        assert holders(sim) == ["s5"]
+        if not primary_answers:
+            sim.faults.cut([("s0", "s1")])
+        moved = Probe(sim, cell=1)
+        moved.resume(FINISHED, 0, from_cell=0)
+        moved.wait_for(wire.Error if primary_answers else wire.Wait)
     assert (moved.tokens(), holders(sim)) == ([], [])
 
 

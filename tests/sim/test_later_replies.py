@@ -296,6 +296,21 @@ def test_an_erasure_from_a_cut_off_site_spares_a_later_reply_in_a_cell_that_read
     assert erasure in primary.erasures and primary.copies[1].table.get(name) is not None
 
 
+@pytest.mark.parametrize("ahead_s", [3600, -15])
+def test_a_later_reply_is_spared_and_an_earlier_one_is_not_although_every_servers_date_is_wrong(ahead_s):
+    sim = running(QUIET, servers=4, for_s=4)
+    for machine in sim.machines.values():
+        machine.process.date_error_s = ahead_s
+    heal = sim.store.cut_off(None)
+    sim.watch.erased.add(reply(sim, wire.Ask(1, EARLIER)).all(wire.Admit)[0].session)
+    put(sim.store, stamped(sim))
+    sim.run_for(20)
+    sim.watch.erased.add(reply(sim, wire.Ask(1, LATER)).all(wire.Admit)[0].session)
+    heal()
+    sim.run_for(15)
+    assert holders(sim, EARLIER) == [] and len(holders(sim, LATER)) >= 3
+
+
 def test_a_later_reply_that_moved_away_and_back_stays():
     sim = running(QUIET, QUIET | {"cell": 1}, servers=4, for_s=4)
     heal = sim.store.cut_off(None)

@@ -61,10 +61,12 @@ def test_the_old_stream_ends_and_stays_ended(cell):
     sim = fleet()
     first = begin(sim)
     second = continued(sim, 2, cell)
-    if first.all(wire.Wait):
+    assert bool(first.all(wire.Wait)) == (cell != 0)  # only a reply that has left the cell may yet come back
+    if cell != 0:
         first.send(wire.Proxy(1, True))
         first.resume(LONG, len(first.tokens()))
-    assert first.wait_for(wire.Error).code == "replaced"
+        first.wait_for(wire.Error)
+    assert [each.code for each in first.all(wire.Error)] == ["replaced"]
 
     shown, before = first.tokens(), len(second.tokens())
     unaware = proxy(sim, 1, streaming=True)
