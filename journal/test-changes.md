@@ -887,3 +887,6 @@ The expected failure of a hub whose servers are all starved began to pass. Its o
 
 The test of a draining standby's warmth read one moment, at which the standby had to hold over 0.8 of the primary's text. Copies come in bursts, and the part wanders from 0.78 to 0.91 around that moment, with the same mean at efa200ca as now. So it passed about two times in three.
 It now reads twenty moments. Some must be over 0.8, and all over 0.75. With the fix of 0e32d40a taken out, the part is 0.05.
+
+The test of a crowd beside a single standby read the forecast of a failover at one moment, and allowed 1.1 of its limit. It failed at 5f49d673 with 1.2. But the forecast swings from 0.75 to 1.29 within two seconds at efa200ca too, and in none of 24 such runs was the failover late.
+It now holds the mean of twenty moments to the same 1.1, and kills the primary at the same time as before. The mean is 0.86 to 0.99 at three commits, and 5.8 if the heir's admissions take no account of its neighbour.

@@ -24,9 +24,12 @@ def test_a_crowd_leaves_a_single_standby_the_time_to_prefill():
     verifier = {"max_batch": 8, "fixed_ms": 100, "prefill_token_ms": 5, "cache_tokens": 200_000}
     crowd = {"cell": 1, "count": 50, "join_s": [8, 8.2], "prompt_bytes": 8, "reply_tokens": 100}
     sim = fleet(verifier, LONG | {"count": 30}, crowd, standbys=1)
-    sim.run_for(11)
-    estimate = sim.primary().node.cells[0].service.guard
-    assert estimate.recovery_s <= 1.1 * estimate.most_s
+    sim.run_for(9)
+    estimate, parts = sim.primary().node.cells[0].service.guard, []
+    for _ in range(20):  # the forecast swings by a third as copies fall behind and catch up
+        sim.run_for(0.1)
+        parts.append(estimate.recovery_s / estimate.most_s)
+    assert sum(parts) / len(parts) <= 1.1
     sim.faults.inject("kill")
     sim.conclude()
 
