@@ -66,6 +66,8 @@ The longest wait for an ack, in simulated fleets of six and nine servers in thre
 My first twelve runs of the last row looked 0.3 s slower in three and quicker in one. That was where a retry of the store fell, and it went with more runs. The archive's size does not matter, since the spare has it already.
 It costs such a fleet a fifth copy of each cell, on disk and on the network. The spare gets its writes in groups, as the reserve does. Fleets with no zones or with four or more feed none while all is well.
 
+I missed one cost. A failed swap that listed the spare made acks depend on it, so [its loss after a standby's stopped the cell](bugs/standby-and-spare-without-the-store.md) while etcd was down. Acks now judge each record by itself.
+
 ## Stations with no verifier
 
 In the storm day, five districts of nine stations share five GPUs, each in a room of its own. Spreading over all ten zones would make the GPUs standbys of the last districts, and candidates of nearly all. A GPU's server would also be the best placed heir to each of those cells.

@@ -150,3 +150,26 @@ def test_acks_need_no_swap_to_go_on_without_a_standbys_zone(lost):
     repair()
     sim.settle()
     sim.conclude()
+
+
+@pytest.mark.parametrize("kind", ["kill", "pause"])
+@pytest.mark.parametrize("apart_s", [0.5, 5])
+@pytest.mark.parametrize("standby", [1, 2])
+def test_acks_go_on_without_a_standby_and_then_the_spare_while_the_store_is_down(standby, apart_s, kind):
+    """The swap that lists the spare in that standby's place may yet land, so acks must honour both records."""
+    sim = running(4, servers=6, stations=stations("XXYYZZ"))
+    first, spare = sim.members()[standby], sim.machines["s3"]
+    assert spare.node.copies[0].table and "s3" not in sim.record(0).holders
+    mend = sim.faults.inject("etcd_down")
+    repairs = [sim.faults.inject(kind, first)]
+    sim.run_for(apart_s)
+    repairs.append(sim.faults.inject(kind, spare))
+    sim.run_for(0.5)
+    assert len(flowing(sim, 1)) == 4
+    mend()
+    sim.run_for(5)
+    assert len(flowing(sim)) == 4 and {first.name, spare.name}.isdisjoint(sim.record(0).names)
+    for repair in repairs:
+        repair()
+    sim.settle()
+    sim.conclude()

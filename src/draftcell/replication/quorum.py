@@ -5,10 +5,14 @@ late standby if it has all the others and the reserve, which must be one server 
 server of the record then hold every write between them, and the primary can release nothing once those two have moved
 on to a later epoch.
 
+A takeover goes by the one record that it finds in the store. So while a swap may yet land, each record is judged by
+itself, and each may do without a different standby.
+
 Where the record names a site, a write also needs one of the site's two, and with both it may skip all who are slow.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
+from math import inf
 
 from draftcell.protocol.peer import NO_PROCESS, Member, Record
 from draftcell.replication.follower import Follower
@@ -17,22 +21,36 @@ Followers = dict[str, Follower]
 
 
 def confirmed(
-    followers: Followers, records: list[Record], joining: list[Member], late: Iterable[str], slow: Collection[str] = ()
+    followers: Followers,
+    records: list[Record],
+    joining: list[Member],
+    late: Collection[str],
+    slow: Collection[str] = (),
 ) -> int:
     """The last write that may be released, whichever of the records is in the store. The first is the known one."""
     awaited = [*joining, *(member for record in records for member in record.standbys)]
     seq = _least(followers, awaited)
-    for name in late:
-        listing = [record for record in records if any(member.name == name for member in record.standbys)]
-        backed = any(member.name != name for member in records[0].backers)
-        if backed and all(record.skips for record in listing):
-            reserves = [record.reserve for record in listing if record.reserve is not None]
-            seq = max(seq, _least(followers, [member for member in (*awaited, *reserves) if member.name != name]))
+    if late:
+        # A write must be on a second disk, even if a record leaves a takeover nobody to merge but this server.
+        limits: list[float] = [max(_least(followers, [member]) for member in records[0].backers)]
+        limits += [_least(followers, [member]) for member in joining if member.name not in late]
+        limits += [_found_by_any_heir(followers, record, late) for record in records]
+        seq = int(min(limits))
     if slow and on_site(followers, records):
         seq = max(seq, _least(followers, [m for m in awaited if m.name in records[0].site or m.name not in slow]))
     for record in records:
         if record.site and record.primary.name not in record.site:
             seq = min(seq, max((_least(followers, [member]) for member in record.on_site), default=0))
+    return seq
+
+
+def _found_by_any_heir(followers: Followers, record: Record, late: Collection[str]) -> float:
+    """The last write that a takeover from this record is sure to find. It may be missing from one late standby."""
+    seq: float = _least(followers, list(record.standbys))
+    for skipped in record.standbys:
+        if record.skips and skipped.name in late:
+            others = [member for member in record.backers if member.name != skipped.name]
+            seq = max(seq, _least(followers, others) if others else inf)
     return seq
 
 
