@@ -36,7 +36,7 @@ ANY_PRIMARY = [
     (Standby.receive, "attempt < self._following", "False"),
     (Standby.receive, "attempt > self._following", "attempt != self._following"),
 ]
-ANY_SKIP = (quorum.confirmed, " and all(record.skips for record in listing)", "")
+ANY_SKIP = (quorum._found_by_any_heir, "record.skips and ", "")
 AS_IF_LISTED = "Record(record.epoch, record.version, record.primary, (*record.standbys, poll.me))"
 TAKES_OVER_UNLISTED = (claims.decide, "return _recover(poll, record)", f"return _take_over(poll, {AS_IF_LISTED})")
 
@@ -76,8 +76,8 @@ BUGS = {
         (CatchUp._next_fill, "_has_news(theirs, ours, table.clock)", "False"),
     ],
     "a catch-up that ends after one page": [(CatchUp.next_step, "self._next_first is None", "True")],
-    "a skip without the reserve": [(quorum.confirmed, "(*awaited, *reserves)", "awaited")],
-    "a skip of every late standby": [(quorum.confirmed, "member.name != name]", "member.name not in late] or awaited")],
+    "a skip without the reserve": [(quorum._found_by_any_heir, "in record.backers", "in record.standbys")],
+    "a skip of every late standby": [(quorum._found_by_any_heir, "!= skipped.name]", "not in late]")],
     "a skip that the record does not allow": [(InSyncSet.choose, "skips=skips", "skips=False"), ANY_SKIP],
     "a takeover that merges nothing": [(Inheritance.__init__, " and self._vouchers is None", "")],
     "a takeover that trusts a restarted disk": [
