@@ -39,6 +39,13 @@ A copy of the log, usually up to 4 MB, is kept in memory.
 The folder has since [left SQLite](../frames.md#the-tests). That page says where this fault is tested now.
 There is now no limit of 16 MiB. Each sweep reads the logs back whole, and a change to a segment shows in its time or size. One that is made in the same instant as the server's own write leaves the same time and size as none, so it is found only by the next read or start, and other servers then supply what it cost.
 
-## A lead
+## A read error while a file is put back
 
-A tester read that `OpenFile.put_back` copies a block which the disk cannot read as zeros, and keeps no original. That needs another program to have moved the file, too. It was not reproduced, and has no test.
+A tester read that `OpenFile.put_back` copies a block which the disk cannot read as zeros. That needs another program to have moved or deleted the file at the same time.
+
+It cannot change text, since zeros fail a frame's checksum. But a move leaves a file's time and size alone, so nothing checked the copy, and the server went on confirming writes as if it were whole.
+A log was next checked by a sweep, and a segment by a read or a start. Until then no other server was asked for what had gone.
+
+Such a copy is now checked at once, and counts as any damage does: the server saves its running sessions from memory, restarts, and catches up. The last test of `tests/disk/test_sound_files_stay.py` failed before, for a log and for a segment. It was not tried on real servers.
+
+The block is still lost to that disk if the file was deleted, even if the error would have passed. A deleted file cannot be linked again, and waiting until it can be read would stop that server's writes for good where the block is really bad.

@@ -17,6 +17,10 @@ from draftcell.sessions.erasures import owner
 PIECES = [piece(number, touched=number) for number in range(30)]
 
 
+class RestartError(Exception):
+    """Leaves a folder whose writes will never be confirmed."""
+
+
 def assert_refused_and_unchanged(path):
     before = contents(path)
     with pytest.raises(UserError, match="files of two data folders"):
@@ -244,3 +248,29 @@ def test_a_file_systems_own_word_for_damage_counts_as_a_read_error(tmp_path, mon
     assert not started(tmp_path)[1]
     monkeypatch.undo()
     assert started(tmp_path)[0] == by_id(PIECES)
+
+
+@pytest.mark.parametrize("kind", ["sessions", "log"])
+def test_a_deleted_file_that_cannot_be_read_as_it_is_put_back_counts_as_damage_at_once(tmp_path, monkeypatch, kind):
+    """Its copy has zeros for good, so other servers must supply that text while they still have it."""
+
+    async def run_on():
+        restarted = asyncio.Event()
+        async with opened(tmp_path, restart=restarted.set) as (_, copy):
+            await synced(copy)
+            fail_reads(monkeypatch, tmp_path, kind)
+            shutil.rmtree(tmp_path / "cell-0")
+            take(copy, piece(51, touched=31))
+            async with asyncio.timeout(60):
+                while not (restarted.is_set() or copy.synced == copy.written):
+                    await asyncio.sleep(0.001)
+            assert restarted.is_set() and copy.synced < copy.written
+            raise RestartError
+
+    running = piece(50, stop=5, touched=30)
+    archive_and_log(tmp_path, running)
+    with pytest.raises(RestartError):
+        asyncio.run(run_on())
+    monkeypatch.undo()
+    found, whole, _ = started(tmp_path)
+    assert not whole and found.items() <= by_id(PIECES, [running, piece(51, touched=31)]).items()

@@ -279,6 +279,8 @@ class CellFiles:
         astray, self._others = [file for file in self._files() if not leads_to(file.path, file.descriptor)], []
         for file in astray:
             file.put_back()
+            if file.unread:
+                self._check_copy(file)
         if astray and self._logs:
             leave_note(self._note, _note(self._logs[-1].number, self._logs[-1].end))
         return bool(strangers or astray)
@@ -442,6 +444,15 @@ class CellFiles:
     def _check_log(self, log: Log) -> None:
         if not log.is_sound():
             self._damaged_log = log
+
+    def _check_copy(self, file: OpenFile) -> None:
+        """It has zeros for what the disk failed to read. Other servers may have that text now, and not later."""
+        for log in self._logs:
+            if log.file is file:
+                self._check_log(log)
+        for segment in self.segments:
+            if segment.file is file:
+                sum(segment.check())
 
     def _make_folder(self) -> None:
         self.path.mkdir(0o700, exist_ok=True)
