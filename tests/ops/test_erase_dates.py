@@ -26,14 +26,14 @@ SILENT = "silent"
 def run(tmp_path, monkeypatch):
     """Runs the command at NOW. Returns its exit code, and the dates of the erasures that it sent anywhere."""
 
-    def run(store, server, silent_rounds=0, round_s=0.0, **options):
+    def run(store, server, silent_rounds=0, round_s=0.0, reached="abc", **options):
         sent, clock = set(), SimpleNamespace(passed_s=0.0, rounds=0, time=lambda: NOW)
         clock.monotonic = lambda: clock.passed_s
 
         async def status(admin, settings, within_s):
             if settings.name == "a":
                 clock.rounds, clock.passed_s = clock.rounds + 1, clock.passed_s + round_s
-            if server is SILENT or clock.rounds <= silent_rounds:
+            if server is SILENT or clock.rounds <= silent_rounds or settings.name not in reached:
                 raise AbsentError("no answer")
             return ServerStatus(settings.name, 1, False, "", [], release=__version__)
 
@@ -60,6 +60,7 @@ def run(tmp_path, monkeypatch):
         monkeypatch.setattr(AdminClient, "request", request)
         monkeypatch.setattr("draftcell.admin.dating.opened", opened)
         monkeypatch.setattr("draftcell.admin.dating.time", clock)
+        monkeypatch.setattr("draftcell.admin.dating.machine_id", lambda: "desk")
         monkeypatch.setattr("draftcell.cli.erase._record", record)
         with pytest.raises(SystemExit) as ended:
             erase("ada", fleet=file, **{"timeout_s": 0} | options)
@@ -115,6 +116,19 @@ def test_two_servers_outvote_a_date_that_is_ahead_and_no_single_machine_can_put_
 def test_a_server_that_answers_alone_speaks_for_its_peers_too():
     alone = ServerDate(5, of_peers=100)
     assert erasure_date(5, None, [alone]) == 100 and erasure_date(5, 5, [alone, ServerDate(5)]) == 5
+
+
+@pytest.mark.parametrize(
+    ("own", "theirs", "date"),
+    [("desk", "station", 9), ("desk", "desk", None), ("desk", "", None), ("", "station", None)],
+)
+def test_one_that_has_heard_no_peer_is_a_second_clock_if_it_is_known_to_be_another_machine(own, theirs, date):
+    assert erasure_date(5, None, [ServerDate.of_workers([ServerDate(9, machine=theirs)])], own) == date
+
+
+def test_the_command_dates_an_erasure_by_such_a_server(run):
+    assert run(SILENT, ServerDate(NOW, machine="station"), reached="a")[1] == [NOW]
+    assert run(SILENT, ServerDate(NOW, machine="desk"), reached="a")[1] == [inf]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-wrong-dates-spare-erased-text.md")

@@ -9,9 +9,9 @@ from folders import piece
 from draftcell.cell.erasures.store import parts_to_read
 from draftcell.protocol.erasures import UNKNOWN_BIRTH
 from draftcell.protocol.peer import Piece
-from draftcell.sessions.births import born_on, date_of, new_birth, new_id
+from draftcell.sessions.births import amendment, born_on, date_of, new_birth, new_id
 from draftcell.sessions.erasures import Erasures, owner
-from draftcell.sessions.known_dates import READINGS_KEPT, KnownDates
+from draftcell.sessions.known_dates import READINGS_KEPT, KnownDates, Lead, lead_after
 
 NOON = 1_800_000_000.0
 STOPWATCH_OF_0_7 = (5 << 40) + 12345
@@ -46,6 +46,10 @@ class Clock:
         (new_birth(-inf), new_id(0, 1), True),
         (UNKNOWN_BIRTH, new_id(0, 1), True),
         (STOPWATCH_OF_0_7, new_id(0, 1), True),
+        (new_birth(NOON), amendment(NOON), True),
+        (new_birth(NOON - 0.1), amendment(NOON), False),
+        (new_birth(NOON + 0.1), amendment(NOON), False),
+        (STOPWATCH_OF_0_7, amendment(NOON), True),  # a random id of 0.6.0 may look like one
     ],
 )
 def test_a_session_outlives_an_erasure_only_if_its_date_is_over_a_second_later(born, erasure_id, dead):
@@ -177,6 +181,48 @@ def test_a_late_answer_does_not_put_births_back_and_a_date_that_was_ahead_is_for
         dates.hear_store(NOON + second)
     dates.hear_store(NOON - 60)
     assert dates.earliest() == NOON + READINGS_KEPT
+
+
+@pytest.mark.parametrize(
+    ("before", "given", "took_s", "after"),
+    [
+        (Lead(), -inf, 0, Lead()),
+        (Lead(), 102, 0, Lead()),
+        (Lead(), 160, 60, Lead()),
+        (Lead(), 160, 0, Lead(160, 60)),
+        (Lead(900, 800), 100, 0, Lead(900, 800)),
+        (Lead(900, 800), 160, 0, Lead(900, 800)),
+        (Lead(90, 800), 160, 0, Lead(160, 60)),
+    ],
+)
+def test_births_were_ahead_only_if_neither_rounding_nor_a_slow_answer_explains_it(before, given, took_s, after):
+    assert lead_after(before, given, 100, took_s) == after
+
+
+@pytest.mark.parametrize(
+    ("ahead_s", "steady_s", "date_s"),
+    [(0, 5, 5), (0, 86_400, 5), (0, 5, -3595), (3600, 5, 5), (3600, 5, -3595)],
+    ids=["right dates", "the steady clock jumps", "a right date is put back", "both are ahead", "one is put right"],
+)
+def test_a_birth_from_before_the_stores_first_answer_is_put_back_by_what_it_was_ahead(
+    ahead_s, steady_s, date_s
+):
+    dates = KnownDates(clock := Clock(NOON + ahead_s))
+    dates.hear_peer("a", NOON + ahead_s)
+    born = dates.earliest()
+    clock.count(steady_s, date_s)
+    dates.hear_store(NOON + 5)
+    assert dates.corrected(born, clock.time()) == pytest.approx(NOON, abs=0.01)
+
+
+def test_a_birth_is_still_to_come_only_by_an_answer_that_was_asked_for_after_it_was_known():
+    dates = KnownDates(clock := Clock())
+    known_at = clock.time()
+    clock.count(60, 60)
+    dates.hear_store(NOON, took_s=61)
+    assert dates.corrected(NOON + 30, known_at) == NOON + 30
+    dates.hear_store(NOON + 60, took_s=1)
+    assert [dates.corrected(NOON + s, known_at) for s in (30, 62, 63)] == [NOON + 30, NOON + 62, -inf]
 
 
 @pytest.mark.parametrize(

@@ -155,7 +155,6 @@ def test_a_reply_that_moves_out_of_a_cell_which_was_frozen_is_no_younger_for_it(
 
 
 SITE = ["s0", "s0-disk"]
-BOTH_WRONG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-wrong-dates-spare-erased-text.md")
 
 
 def earlier_goes_at_a_cut_off_site(before_the_cut=lambda sim: None, in_the_cut=lambda sim: None):
@@ -211,7 +210,7 @@ def restart_with(names, error_s):
     return restart
 
 
-@pytest.mark.parametrize("names", [["s0"], ["s0-disk"], pytest.param(SITE, marks=BOTH_WRONG)], ids=" ".join)
+@pytest.mark.parametrize("names", [["s0"], ["s0-disk"], SITE], ids=" ".join)
 def test_nor_one_with_which_a_machine_starts_after_the_cut_off_site_has_lost_power(names):
     assert earlier_goes_at_a_cut_off_site(in_the_cut=restart_with(names, 3600))
 
@@ -220,3 +219,75 @@ def test_nor_one_with_which_a_machine_starts_after_the_cut_off_site_has_lost_pow
 def test_nor_one_that_is_behind_then():
     if not earlier_goes_at_a_cut_off_site(in_the_cut=restart_with(["s0-disk"], -3600)):
         pytest.fail("the later reply was taken")
+
+
+def cut_off_with_both_dates_ahead(ahead_s=3600):
+    """Returns the fleet, what ends the cut, and an erasure that came after the site's reply."""
+    sim = running(
+        QUIET, QUIET | {"cell": 1}, servers=4, for_s=4, stations=[{"server": 0, "site_disk": True}, {"server": 1}]
+    )
+    heal = sim.faults.inject_into("backhaul_cut", [sim.machines["s0"]])
+    sim.run_for(5)
+    restart_with(SITE, ahead_s)(sim)
+    sim.run_for(10)
+    sim.watch.erased.add(reply(sim, wire.Ask(1, EARLIER)).all(wire.Admit)[0].session)
+    put(sim.store, erasure := stamped(sim))
+    sim.run_for(20)
+    return sim, heal, erasure
+
+
+@pytest.mark.parametrize(
+    "then",
+    [wrong(SITE, -3600), restart_with(SITE, 3600), restart_with(SITE, 0)],
+    ids=["they are put right", "it restarts with them", "it restarts with right ones"],
+)
+def test_nor_do_both_whatever_becomes_of_those_dates_before_the_cut_ends(then):
+    sim, heal, erasure = cut_off_with_both_dates_ahead()
+    then(sim)
+    sim.run_for(15)
+    heal()
+    assert_erased(sim, erasure)
+
+
+def test_mending_that_takes_no_later_reply_from_another_cell():
+    sim, heal, erasure = cut_off_with_both_dates_ahead()
+    (probe := Probe(sim, cell=1)).send(wire.Ask(1, LATER))
+    probe.finish()
+    heal()
+    assert_erased(sim, erasure)
+    name = wire.session_id("probe", LATER)
+    assert sum(each.node.copies[1].table.get(name) is not None for each in sim.machines.values()) >= 3
+
+
+NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-wrong-dates-spare-erased-text.md")
+
+
+@pytest.mark.parametrize(
+    "then",
+    [wrong(SITE, 0), wrong(SITE, -40), pytest.param(restart_with(SITE, 0), marks=NO_TRACE)],
+    ids=["they stay", "they are put right", "it restarts with right ones"],
+)
+def test_nor_do_dates_that_were_ahead_by_less_than_the_cut_lasted(then):
+    sim, heal, erasure = cut_off_with_both_dates_ahead(ahead_s=40)
+    then(sim)
+    sim.run_for(60)
+    heal()
+    assert_erased(sim, erasure)
+
+
+def test_nor_does_a_command_on_etcds_machine_that_reaches_no_server_after_that_date_was_put_back():
+    sim = with_an_earlier_reply()
+    sim.store.date_error_s = -3600
+    put(sim.store, erasure := stamped(sim, after_s=-3600))
+    assert_erased(sim, erasure)
+
+
+def test_nor_one_machine_with_etcd_and_every_server_whose_date_is_put_back_while_those_are_down():
+    sim = with_an_earlier_reply()
+    sim.store.date_error_s = -3600
+    for machine in sim.machines.values():
+        machine.date_error_s = -3600
+    start = sim.faults.inject_into("power_loss", list(sim.machines.values()))
+    put(sim.store, erasure := stamped(sim, after_s=-3600))
+    start()
+    assert_erased(sim, erasure)

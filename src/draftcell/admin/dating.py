@@ -8,23 +8,26 @@ import time
 from collections.abc import Iterable
 
 import msgspec
+from msgspec.structs import replace
 
 from draftcell import __version__
 from draftcell.admin.client import STATUS_WITHIN_S, AbsentError, AdminClient, AdminError, answering
 from draftcell.errors import UserError
+from draftcell.net.clock import machine_id
 from draftcell.protocol.admin import Rider, ServerDate, ServerStatus
 from draftcell.records.client import opened
 from draftcell.records.store import ANSWER_WITHIN_S, LINEAGE, StoreError
 from draftcell.settings import Fleet, ServerSettings
 
 
-def erasure_date(own: float, store: float | None, servers: list[ServerDate]) -> float | None:
+def erasure_date(own: float, store: float | None, servers: list[ServerDate], machine: str = "") -> float | None:
     """The latest of the dates, but for one that others outvote. None if it would rest on this machine's alone.
 
     The command and the store may run on any server's machine, so it takes two servers to outvote a date.
     """
-    alone = len(servers) < 2 and not any(server.of_peers > 0 for server in servers)
-    if store is None and alone:  # a server that has heard no other may be the command's own machine
+    heard_peers = any(server.of_peers > 0 for server in servers)
+    elsewhere = bool(machine) and any(server.machine not in ("", machine) for server in servers)
+    if store is None and len(servers) < 2 and not (heard_peers or elsewhere):
         return None
     theirs = sorted(server.date for server in servers)
     dates = [server.born_on for server in servers] + ([] if store is None else [store])
@@ -53,7 +56,7 @@ class Dating:
 
     @property
     def date(self) -> float | None:
-        return erasure_date(self._own, self._of_store, self._of_servers)
+        return erasure_date(self._own, self._of_store, self._of_servers, machine_id())
 
     async def ask(self, admin: AdminClient, fleet: Fleet) -> Iterable[ServerStatus | AdminError]:
         """Returns the servers' statuses."""
@@ -87,7 +90,7 @@ class Dating:
         try:
             async with admin.request("POST", server, "/erase/date", STATUS_WITHIN_S, body) as response:
                 answer = msgspec.json.decode(await response.read(), type=ServerDate)
-            self._of_servers.append(ServerDate(answer.date - since_s, answer.born_on, answer.of_peers - since_s))
+            self._of_servers.append(replace(answer, date=answer.date - since_s, of_peers=answer.of_peers - since_s))
         except AbsentError as error:
             self.failures.append(error)
             return

@@ -13,6 +13,7 @@ from draftcell.cell.editions import EditionLinks
 from draftcell.cell.erasures.dates import DateTelling
 from draftcell.cell.erasures.kept import KeptErasures
 from draftcell.cell.erasures.links import ErasureLinks
+from draftcell.cell.erasures.spared import SparedSessions
 from draftcell.cell.erasures.store import ErasureStore
 from draftcell.cell.former import FormerCandidates
 from draftcell.cell.handover import evidence
@@ -114,6 +115,8 @@ class Node:
         self.copies = StoredCopies(disk, clock, fleet.retention_s, self.erasures)
         self.records = ErasureStore(self.erasures, self.copies.dates, records, clock, start)
         self.erasures.listeners.append(self._erase)
+        self.spared = SparedSessions(name, self.erasures, self.copies, clock)
+        self.erasures.listeners.append(self.spared.note)
         greeting = Greeting(VERSION, self.me, verifier.fingerprint, release=__version__)
         greeting.workers, greeting.worker = worker
         self._peers = Peers(greeting, fleet, clock, network, self._receive, self._peer_lost)
@@ -400,6 +403,7 @@ class Node:
         self._peers.tick(now, elapsed_s)
         self._erasure_links.tick(now)
         self.records.tick(now)
+        self.spared.check()
         self._date_telling.tick(now)
         self._sought.tick(now, self.resources.fleet.retention_s)
         self._listener.tick(now, elapsed_s)

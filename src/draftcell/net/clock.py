@@ -5,8 +5,19 @@ import math
 import operator
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from draftcell.ports import Timer
+
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
+
+
+def machine_id() -> str:
+    """The same for all processes that share this machine's date, also in containers. Only Linux has one."""
+    try:
+        return BOOT_ID.read_text().strip()
+    except OSError:
+        return ""
 
 
 class RealClock:

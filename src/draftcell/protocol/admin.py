@@ -113,11 +113,12 @@ class ServerDate(Struct):
     date: float  # its own, or the store's if that is later
     born_on: float = 0.0  # of her last session here, if that seems still to come, so that a date has been put back
     of_peers: float = 0.0  # the latest that other servers have given it
+    machine: str = ""  # its `machine_id`, if it has one
 
     @staticmethod
     def of_workers(parts: list["ServerDate"]) -> "ServerDate":
         date, born_on = max(part.date for part in parts), max(part.born_on for part in parts)
-        return ServerDate(date, born_on, max(part.of_peers for part in parts))
+        return ServerDate(date, born_on, max(part.of_peers for part in parts), parts[0].machine)
 
 
 class Erased(Struct):

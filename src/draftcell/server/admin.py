@@ -19,6 +19,7 @@ from draftcell.cell.node import Node
 from draftcell.errors import UserError
 from draftcell.logbook.record import COVERS, RecordQuery
 from draftcell.net.callers import callers
+from draftcell.net.clock import machine_id
 from draftcell.net.credentials import Audience, Credentials
 from draftcell.net.gate import Gate
 from draftcell.net.security import Security
@@ -94,7 +95,8 @@ class Admin:
         return _json(await self._eraser.erase(await _body(request, Erasure)))
 
     async def date_for_erasure(self, request: web.Request) -> web.Response:
-        return _json(purges.date_for_erasure(self._node, (await _body(request, Rider)).phone))
+        date = purges.date_for_erasure(self._node, (await _body(request, Rider)).phone)
+        return _json(msgspec.structs.replace(date, machine=machine_id()))
 
     async def status(self, request: web.Request, postponed: str = "") -> web.Response:
         edition = self._node.resources.fleet.edition

@@ -38,6 +38,7 @@ def date_for_erasure(node: Node, phone: str) -> ServerDate:
 def erasing(node: Node, packed: bytes) -> Callable[[], bool]:
     """Take an erasure. The result says whether it is on the disk, and its text in none of the files."""
     node.erasures.add(packed)
+    node.spared.check()
     node.records.hurry(packed[0])
     written, purge = node.erasures.written, node.copies.purge()
     return lambda: node.erasures.synced >= written and node.copies.purges_done >= purge

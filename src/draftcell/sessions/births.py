@@ -5,6 +5,7 @@ so all judge alike, whenever they hear and however often they restart.
 
 A wrong date must not keep erased text. So a birth is a date that several clocks have all reached (`known_dates`), and
 an erasure's is one that they had not passed (`admin.dating`). No single wrong clock spares an earlier session.
+If a birth is later found to have been ahead, an amendment takes its session (`cell.erasures.spared`).
 """
 
 from collections.abc import Iterable
@@ -16,6 +17,7 @@ from draftcell.protocol.phone import DATE_BITS, Born
 TICK_S = 1 / 16  # so dates last until 2106
 MARGIN_S = 1.0  # etcd rounds its date down to a whole second
 DATED = b"\x7e\xd8"  # begins an id that holds a date. Those of 0.7.0 and earlier have none that can be trusted.
+AMENDING = b"\x7e\xd9"  # begins an id that holds the birth of the sessions that it takes
 RANDOM_BITS = 8 * (ID_BYTES - len(DATED)) - DATE_BITS
 LAST_TICK = (1 << DATE_BITS) - 1
 
@@ -29,10 +31,19 @@ def new_id(date: float | None, drawn: int) -> bytes:
     return DATED + rest.to_bytes(ID_BYTES - len(DATED))
 
 
+def amendment(born: float) -> bytes:
+    """The id of an erasure that takes its owner's sessions of that birth. Any server would give the same."""
+    return AMENDING + (_ticks(born) << RANDOM_BITS).to_bytes(ID_BYTES - len(AMENDING))
+
+
+def is_amendment(erasure: bytes) -> bool:
+    return erasure[-ID_BYTES:].startswith(AMENDING)
+
+
 def date_of(erasure: bytes) -> float:
     """When it was ordered, at the latest. Give the erasure, or just its id."""
     erasure_id = erasure[-ID_BYTES:]
-    if not erasure_id.startswith(DATED):
+    if not erasure_id.startswith((DATED, AMENDING)):
         return inf
     return (int.from_bytes(erasure_id[len(DATED) :]) >> RANDOM_BITS) * TICK_S
 
@@ -72,6 +83,13 @@ def oldest(births: Iterable[Born | None]) -> Born | None:
 
 def outlives(born: float, erased_on: float) -> bool:
     return born > erased_on + MARGIN_S
+
+
+def takes(erasure: bytes, born: float) -> bool:
+    """Of a session that does not name it. An amendment's date is wrong, so it must not take all that is older."""
+    if is_amendment(erasure):
+        return born in (date_of(erasure), -inf)
+    return not outlives(born, date_of(erasure))
 
 
 def _ticks(date: float) -> int:

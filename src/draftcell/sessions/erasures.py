@@ -22,7 +22,7 @@ from draftcell.protocol.erasures import OWNER_BYTES as OWNER_BYTES
 from draftcell.protocol.erasures import PARTS, SUM_BYTES, Birth
 from draftcell.protocol.peer import Origin
 from draftcell.protocol.phone import Mark
-from draftcell.sessions.births import born_on, date_of, outlives
+from draftcell.sessions.births import born_on, date_of, takes
 from draftcell.sessions.converted import reaches
 
 MOST_A_WRITE = 100  # etcd takes 128 steps in a transaction
@@ -127,7 +127,7 @@ class Erasures:
             return False
         for erasure in self.unnamed(phone, named, user):
             for_user = not erasure.startswith(owner(phone))
-            if reaches(erasure[OWNER_BYTES:], origin) and not outlives(born_on(born, for_user), date_of(erasure)):
+            if reaches(erasure[OWNER_BYTES:], origin) and takes(erasure, born_on(born, for_user)):
                 return True
         return False
 

@@ -64,7 +64,7 @@ class ErasureStore(Records):
             now, self._sums = self._clock.time(), reading.erasure_sums
             self._last_sums, self.failing = self._sums, False
             if reading.date is not None:
-                self._dates.hear_store(reading.date)
+                self._dates.hear_store(reading.date, now - asked_at)
             pass_on = partial(done, reading.of_record())
             self._held.append(HeldReading(self._sums, now + ABSENT_S, pass_on, failed))
             self.tick(now)
@@ -73,7 +73,7 @@ class ErasureStore(Records):
             self.failing = True
             failed(reason)
 
-        self.read_at = self._clock.time()
+        self.read_at = asked_at = self._clock.time()
         self._look_at = self.read_at + LOOK_EVERY_S
         self._store.read(cell, answered, unanswered)
 
