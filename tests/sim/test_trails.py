@@ -5,6 +5,8 @@ from math import inf
 
 import pytest
 from msgspec.structs import replace
+from sim.test_erasures_spread import put
+from sim.test_later_replies import stamped
 from sim.test_moves_between_cells import EAST, SESSION, WEST, begin, fleet, held, leave, part, resume
 from simulated import LONG, Probe
 
@@ -15,6 +17,7 @@ from draftcell.engine.seating.receipts import CLERK
 from draftcell.engine.seating.session_manager import SessionManager
 from draftcell.engine.seating.trail import Fate, fate
 from draftcell.protocol import phone as wire
+from draftcell.protocol.marks import ONLY_SAVED
 from draftcell.protocol.peer import Departure, Fetch
 from draftcell.sessions.erasures import owner
 
@@ -113,6 +116,30 @@ def test_asking_for_such_a_reply_starts_it_over_on_every_copy():
     sim.faults.inject("power_cut")()
     sim.run_for(5)
     assert held(sim, 0)[: len(shown)] == shown and len(held(sim, 0)) < len(early)
+
+
+@pytest.mark.parametrize("keyed", [False, True])
+def test_a_late_erasure_takes_a_reply_that_an_ask_with_its_key_started_over(keyed):
+    """An ask with no key has brought its prompt anew, so that reply stays."""
+    request = replace(LONG, circle=wire.Circle(bytes(16), key=b"one")) if keyed else LONG
+    sim, session = fleet(retention_s=15), wire.session_id("probe", request)
+    (first := Probe(sim)).ask(request)
+    sim.run_for(1)
+    moving = resume(Probe(sim, cell=4), leave(sim, first), 0, session)
+    sim.run_for(1)
+    leave(sim, moving)
+    erasure = stamped(sim)
+    wake = sim.faults.inject_into("pause", [sim.machines[name] for name in WEST])
+    sim.run_for(10)
+    wake()
+    sim.run_until(lambda: sim.primary(4).node.copies[4].table.get(session) is None, 15, "the reply to expire")
+    sim.watch.excuse(session)
+    (again := Probe(sim)).send(wire.Ask(1, replace(request, prompt=ONLY_SAVED) if keyed else request))
+    sim.run_until(again.tokens, 1, "a first token")
+    leave(sim, again)
+    put(sim.store, erasure)
+    sim.run_until(lambda: erasure in sim.primary(0).node.erasures, 10, "the erasure")
+    assert (sim.primary(0).node.copies[0].table.get(session) is None) == keyed
 
 
 def test_a_reply_is_kept_while_its_rider_waits_for_answers_that_are_lost(monkeypatch):

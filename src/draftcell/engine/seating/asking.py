@@ -170,13 +170,13 @@ class Asking(Clerk):
                 self._usher.free(seat, now)
             self._answers.refuse(connection, ask.ticket, refusal, now)
             return
+        born = birth_of(ask, self._table, session)
         if session is None:
             session = self._table.open(name, Head(connection.phone, request))
         else:
             self._arrivals.adopted(Adopted([], [session]), now)
             session.start_over()
-        session.engine = engine.identity
-        session.born = birth_of(ask, self._table)
+        session.engine, session.born = engine.identity, born
         self._rules.opened(session, now)
         self._usher.seat(connection, resume, session, now, new=True)
 
