@@ -40,8 +40,8 @@ A later reply is spared from 2.4 s on: 1 s for the rule, 1 s for etcd's rounding
 | --- | --- |
 | Stopwatches and leases (efa200ca) | Replaced. |
 | A birth from the store's date alone | A first trial, in the simulator. It passed 12 scripts, of which 0.7.0 failed 7. But a site that restarts in a cut has only its own date, and kept erased text if that was ahead. |
-| Save the offset to the store's date, and distrust births once the date is found to have jumped | The plan, and not built. NTP may put the date right before the server reads the store, and nothing is then found. The births are on other disks by then, so the distrust would have to be replicated. |
-| Refuse a birth that is still to come when it is judged | Not built. The verdict would depend on when a copy hears, and on its own date. |
+| Save the offset to the store's date, and distrust births once the date is found to have jumped | The plan. The births are on other disks by then, so the distrust has to be replicated. It became [a second look](#a-second-look), which saves no offset. |
+| Refuse a birth that is still to come when it is judged | Not built as a rule for each copy, whose verdict would depend on when it hears. The second look uses it. |
 | The median of the server's, the store's and a peer's | Not built. It would also forgive a wrong etcd. But etcd and a server on one machine would outvote the right one. |
 | The earliest of those three | Built first, in fa64e893. One server whose date was behind lost later replies, although two others could show the order. |
 | **The same, with a vote among the servers** | Built. A site's second machine is its second clock, and nothing is saved. |
@@ -60,11 +60,37 @@ My wrong guesses:
 - One small message each way between a primary and each standby every 5 s. There were two, and eight a second while the store was down.
 - The command makes one more call to each server, and two to the store. If it reaches neither, it erases nothing and gives no id: an id with only its own date could spare an earlier reply.
 - Erasures by 0.7.0's command, and sessions of 0.7.0, have no date that counts. Those that 0.7.0 spared name the erasure, and stay.
-- **[Two wrong dates can keep erased text](bugs/two-wrong-dates-spare-erased-text.md)** at a site that restarts in a cut. 0.7.0 erased every reply there.
+- **[Wrong dates that leave no trace can keep erased text](bugs/two-wrong-dates-spare-erased-text.md#what-is-left),** as at a site that restarts twice in a cut. 0.7.0 erased every reply there.
 
 In the simulator's fleet of late erasures, [the old excuse](narrow-excuses.md) hid two planted faults in all 18 runs that now catch them.
 
 Gone are the stopwatches, the exchange of ages, the leases, the wait for an age, and the ordering of an erasure's write behind those of the spared replies.
+
+## A second look
+
+The rule alone kept erased text if both machines of a cut-off site restarted with their dates ahead, which 0.7.0 did not. Yet the error is plain once the site reads the store.
+
+A server notes each session that a new erasure spares, and checks it against the store's next answer (`cell/erasures/spared.py`):
+
+- If its births were over 2 s ahead of an answer, it takes that lead off each birth up to then. A reply that is still later stays.
+- If a birth is still to come by an answer that was asked for after the session was known, an earlier process had a wrong date, and the reply goes.
+
+A verdict of one server must reach every copy, or a short copy could outlive the whole one. So it becomes an **amendment**: an erasure of the same owner, whose id holds that birth, and which takes only sessions with that birth. The set of erasures already spreads and saves it.
+
+| Option | Verdict |
+| --- | --- |
+| Each copy corrects births by its own finding | Not built. Copies would differ, and a standby that was outside the cut would find nothing. |
+| Save the offset, and distrust every birth since | Not built. It is a new file, and takes the site's later replies too. A restarted process that is still ahead finds the lead again by itself. |
+| Mark each birth that was given without the store | Not built. It changes the phones' protocol, and does not cover etcd's date being put back. |
+| Erase the rider again, with the wrong birth as the date | Not built. That date is an hour ahead, so it would take her later replies in every other cell. |
+| **An amendment for that birth alone** | Built. |
+
+NTP may put the dates right just before the store is heard, since both come back with the backhaul. So a server that has yet to hear the store counts on across a step back of its date.
+My first form took any fall of the agreed date for such a step. `chaos` broke that in seeds 117 and 160 of the fleet of late erasures: a jump of the steady clock takes a thousandth of itself off each reading, which looked like a fall, and later replies were lost. Only the machine's own date going back now counts.
+
+## A server that has heard no other
+
+If the command reaches only such a server, the two may be one machine with one wrong date, so the erasure had no date, and took later replies everywhere. The server now gives Linux's boot id with its date. If that differs from the command's, there are two clocks, and the erasure is dated.
 
 ## Reading many erasures
 

@@ -111,6 +111,8 @@ With right dates, a reply is spared if it began 3 s after the command did, throu
 | --- | --- | --- |
 | **etcd's date is out** by more than the time between them | etcd is an hour behind. The reply came 20 s after the erasure. | The servers' one host is an hour ahead. The reply came an hour earlier. |
 | **A date is out, and only two servers are in reach,** as at a site that restarts in a cut. The same holds for the command, if it reaches under two servers and the store. | The site's disk is an hour behind. The reply came 20 s after the erasure. | The site's other machine is an hour ahead. The reply came an hour earlier. |
+| **The command runs on the only server that it reaches,** which has heard no other since it started. Outside Linux, any machine counts as that one. | Its date is right. A reply in another cell came 20 s after the erasure. | Its date is an hour behind. That reply came almost an hour earlier. |
+| **The command's question about the date was slow to arrive,** by more than the time between them. This was found by reading. | The question took 4 s, and the answer none. The reply came 3 s after the command began. | The answer took 4 s, and the command's date is 4 s behind. The reply came 1 s before it began. |
 | **Its machine slept or was frozen,** or its date was put back, and it has not heard from the store since | It slept for an hour, and its steady clock stood still | It never slept, and its date jumped an hour ahead |
 | **It holds earlier text:** it quotes a session that the erasure takes | The app sent the same system prompt anew | The app sent the erased conversation back |
 

@@ -77,7 +77,7 @@ An erasure that 0.6.0's command made has no date, and so only the first fix.
 ## The third fix
 
 That argument left out the other clocks. The station had read the store's date before it was frozen, or heard its standby's. [A birth is now no later than those](../saved-dates.md), so a date that is ahead spares nothing, with or without a freeze.
-The table above needs [every machine of a restarted site to be ahead](two-wrong-dates-spare-erased-text.md).
+The table above needs [every machine of a restarted site to be ahead, and to leave no trace of that](two-wrong-dates-spare-erased-text.md#what-is-left).
 
 ## The tests
 
