@@ -39,7 +39,6 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [A stream of several choices can be cut between two of them](stream-of-several-choices-is-cut.md) | open | a tester of the clients and connectors |
 | [A full gateway's garbage collection stops its streams](collection-stops-a-full-gateway.md) | open | the gateway's benchmark |
 | [Riders with no drafter sit out batches that have room](riders-with-no-drafter-sit-out.md) | open | the benchmark beside `vllm serve` |
-| [Two dates that are ahead together can spare an earlier reply](two-wrong-dates-spare-erased-text.md) | open | the author of the rule |
 | [A cold standby took over from a deaf primary](deaf-primary-misleads-the-election.md) | fixed, but for a late resume that no longer shows | `chaos`, in seed 65000179 of the fleet `hub` |
 | [A helper's own riders leave its guests no room](guests-get-only-what-is-left.md) | partly fixed | a tester of admission |
 | [A site that missed an upgrade serves erased text](site-that-missed-an-upgrade.md) | fixed, or impossible | a tester of the operator's tools |
@@ -47,6 +46,7 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [Text can outlast its retention although some disks saw the time pass](age-starts-again.md) | fixed, or impossible | the simulator's random faults, and the model of saved state |
 | [A copy that a move left behind was served as the whole reply](copy-left-by-a-move.md) | fixed, or impossible | testers of moves |
 | [An erasure deleted replies that were asked for after it](erasure-takes-later-replies.md) | fixed, or impossible | the check of the promises, and a tester of the known limits |
+| [Wrong dates that leave no trace can spare an earlier reply](two-wrong-dates-spare-erased-text.md) | fixed, or impossible | the author of the rule, and a tester of saved state |
 | [A full disk keeps expired text](full-disk-keeps-expired-text.md) | partly fixed | the author of [the start on a full disk](full-disk-cannot-start.md) |
 | [A reply that had waited out a doubt found the cache full](no-cache-after-a-doubt.md) | partly fixed | `chaos`, in seed 60003692 |
 | [In a cell in doubt, some replies wait for up to 15 minutes](replies-wait-in-doubt.md) | partly fixed | a tester of the promises |
@@ -254,6 +254,7 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [`erase` exited with 3 though only etcd had the erasure](erasure-in-the-store-alone.md) | fixed | a tester of the operator's tools |
 | [`erase` exited with 0 while a copy inside a data folder held the prompt](backup-inside-a-data-folder.md) | fixed | a tester of the operator's tools |
 | [A late erasure spared a gateway's copy of the erased chat](late-erasure-spared-recalled-text.md) | fixed | a tester of [the fix that spares later replies](erasure-takes-later-replies.md) |
+| [A late erasure spared an earlier prompt whose reply had started over](restarted-reply-gets-a-new-birth.md) | fixed | a tester of saved state |
 | [A gateway dropped its stored responses if its token was renewed late](late-token-lost-responses.md) | fixed | a tester of the clients |
 | [One request with a list in it breaks a Python client for good](list-of-stop-strings.md) | fixed | a tester of the clients |
 | [The live page hides an outage, and misleads about other cells](live-page-in-an-outage.md) | fixed | testers of the operator's tools |

@@ -1,6 +1,6 @@
 # Wrong dates that leave no trace can spare an earlier reply
 
-State: fixed where a server can find the error; the rest is impossible
+State: fixed where a server can find the error; the rest is impossible, but for one case
 
 Found by: the author of [the rule](../saved-dates.md), which caused it, and a tester of saved state
 
@@ -60,6 +60,7 @@ A new `erase` takes the text in all of these.
 
 No message, and no byte in a session. Each amendment stays in the set for good, at 20 bytes. A server reads an erased rider's sessions from its archive twice.
 If etcd's date is behind, a late erasure can take later replies for up to twice that error, and not once, in the moments after a server has started.
+A gateway drops its copies of that rider's responses from before the amended birth, later ones too. That was found by reading.
 If a birth was given by an earlier process, the amendment waits for the server's next read of the store, so it may come a few seconds after `erase --id` has exited.
 
 ## The tests

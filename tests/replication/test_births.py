@@ -204,9 +204,7 @@ def test_births_were_ahead_only_if_neither_rounding_nor_a_slow_answer_explains_i
     [(0, 5, 5), (0, 86_400, 5), (0, 5, -3595), (3600, 5, 5), (3600, 5, -3595)],
     ids=["right dates", "the steady clock jumps", "a right date is put back", "both are ahead", "one is put right"],
 )
-def test_a_birth_from_before_the_stores_first_answer_is_put_back_by_what_it_was_ahead(
-    ahead_s, steady_s, date_s
-):
+def test_a_birth_from_before_the_stores_first_answer_is_put_back_by_what_it_was_ahead(ahead_s, steady_s, date_s):
     dates = KnownDates(clock := Clock(NOON + ahead_s))
     dates.hear_peer("a", NOON + ahead_s)
     born = dates.earliest()
