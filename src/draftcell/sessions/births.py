@@ -85,12 +85,5 @@ def outlives(born: float, erased_on: float) -> bool:
     return born > erased_on + MARGIN_S
 
 
-def takes(erasure: bytes, born: float) -> bool:
-    """Of a session that does not name it. An amendment's date is wrong, so it must not take all that is older."""
-    if is_amendment(erasure):
-        return born in (date_of(erasure), -inf)
-    return not outlives(born, date_of(erasure))
-
-
 def _ticks(date: float) -> int:
     return min(floor(max(date, 0.0) / TICK_S), LAST_TICK)

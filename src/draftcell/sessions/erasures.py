@@ -22,7 +22,7 @@ from draftcell.protocol.erasures import OWNER_BYTES as OWNER_BYTES
 from draftcell.protocol.erasures import PARTS, SUM_BYTES, Birth
 from draftcell.protocol.peer import Origin
 from draftcell.protocol.phone import Mark
-from draftcell.sessions.births import born_on, date_of, takes
+from draftcell.sessions.births import born_on, date_of, is_amendment, outlives
 from draftcell.sessions.converted import reaches
 
 MOST_A_WRITE = 100  # etcd takes 128 steps in a transaction
@@ -40,6 +40,13 @@ def owners_of(phone: str, user: bytes | None) -> list[bytes]:
     """Whose erasures take a session of that phone and user."""
     own = owner(phone)
     return [own] if user is None or user == own else [own, user]
+
+
+def takes(erasure: bytes, born: float) -> bool:
+    """Of a session that does not name it. An amendment's date is wrong, so it must not take all that is older."""
+    if is_amendment(erasure):
+        return born in (date_of(erasure), -inf)
+    return not outlives(born, date_of(erasure))
 
 
 def unpack(packed: bytes, size: int = ERASURE_BYTES) -> list[bytes]:
