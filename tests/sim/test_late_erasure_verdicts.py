@@ -3,6 +3,7 @@
 import pytest
 from planted import planted
 
+from draftcell.cell.erasures.spared import SparedSessions
 from draftcell.lab.sim.chaos import run_seed
 from draftcell.lab.sim.findings import Harm
 
@@ -15,6 +16,8 @@ from draftcell.lab.sim.findings import Harm
         ("a birth by the server's date alone", Harm.ERASED),
     ],
 )
-def test_they_catch_a_planted_bug(bug, harm):
+def test_they_catch_a_planted_bug(bug, harm, monkeypatch):
+    if harm == Harm.ERASED:  # the second look would mend it, and leave the judge nothing to catch
+        monkeypatch.setattr(SparedSessions, "check", lambda self: None)
     with planted(bug):
         assert any(each.kind == harm for seed in range(100) for each in run_seed(seed, only="erasures").failures)
