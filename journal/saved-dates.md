@@ -86,7 +86,7 @@ A verdict of one server must reach every copy, or a short copy could outlive the
 | **An amendment for that birth alone** | Built. |
 
 NTP may put the dates right just before the store is heard, since both come back with the backhaul. So a server that has yet to hear the store counts on across a step back of its date.
-My first form took any fall of the agreed date for such a step. `chaos` broke that in seeds 117 and 160 of the fleet of late erasures: a jump of the steady clock takes a thousandth of itself off each reading, which looked like a fall, and later replies were lost. Only the machine's own date going back now counts.
+My first form took any fall of the agreed date for such a step. `chaos` broke that in seeds 117 and 160 of the fleet of late erasures: a jump of the steady clock takes a thousandth of itself off each reading, which looked like a fall, and later replies were lost. Only the machine's own date going back now counts. The present form passed seeds 500 to 1699.
 
 ## A server that has heard no other
 
