@@ -6,7 +6,6 @@ from itertools import pairwise
 import msgspec
 import pytest
 import simulated
-from sim.test_two_losses import LATE
 from simulated import RIDERS, Probe, events, flowing
 from warm import shared
 
@@ -672,7 +671,6 @@ def test_a_primary_that_keeps_stalling_gets_its_cell_back_from_a_successor_that_
     assert len(flowing(sim, 3)) == service(sim).scheduler.running >= sessions > 0
 
 
-@pytest.mark.xfail(strict=True, raises=LATE, reason="stalling-primary-with-hung-standbys.md")
 def test_its_riders_resume_within_the_promised_5_s():
     sim = still_cold()
     for machine in sim.members()[1:]:

@@ -309,8 +309,7 @@ class Cell:
             self.replica.receive(sender, message)
             return
         service, now = self.service, self.context.clock.time()
-        lag_s = message.lag_s if isinstance(message, peer.HandoverRequest) else 0.0
-        if lag_s and not rule.better(lag_s, self.condition().lag_s):
+        if isinstance(message, peer.HandoverRequest) and not rule.worth_taking(message, self.condition()):
             return  # the primary's news of this server was old
         if isinstance(message, peer.HandoverRequest) and message.reason in rule.MERELY_SLOW and self._inheriting():
             return  # likewise

@@ -344,7 +344,7 @@ class Service:
         delays_s = {
             rule.STALLING: stalls.repeated_s,
             rule.SWAMPED: max(STEPS * stalls.late_s, TOO_LONG_S * (stalls.crawling or stalls.bogged)) * swamped,
-            "its verifier has hung": min(now - runner.ends_at, awake_s) * self._resources.hung(now),
+            rule.HUNG: min(now - runner.ends_at, awake_s) * self._resources.hung(now),
             "its verifier has not started": min(now - self._began_at, awake_s, probe_s) * (not runner.measured),
             rule.SLOW_VERIFIER: max(wait_s / 2 * runner.slow, min(runner.overrun_s(now), awake_s)),
             rule.OUTPACED: TOO_LONG_S * self._outpaced(now, own),

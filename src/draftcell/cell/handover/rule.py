@@ -18,7 +18,7 @@ from draftcell.control.estimates.cost import LONGEST_WAIT_S
 from draftcell.pool.forecast import STEPS, Loss, wait_s
 from draftcell.protocol.lending import Speed
 from draftcell.protocol.limits import PROMISED_RESUME_S, PROMISED_WAIT_S
-from draftcell.protocol.peer import Batches, Condition
+from draftcell.protocol.peer import Batches, Condition, HandoverRequest
 from draftcell.replication.timing import ANSWER_S, HEARTBEAT_S, LATE_S, PROBE_EVERY_S
 
 TOO_LONG_S = PROMISED_WAIT_S - ANSWER_S  # a move itself adds that much: the swap, the merge and the phones' resumes
@@ -30,6 +30,7 @@ UNPLANNED_STEPS = 2
 FAR_SLOWER = 10  # times. A late process does more at each visit to a link, by which that is measured.
 QUICKER = 4  # times the turns. A standby's estimate may be twice what it would achieve.
 
+HUNG = "its verifier has hung"
 STALLING = "its process keeps stalling"
 SWAMPED = "its process is short of CPU"
 SLOW_VERIFIER = "its verifier has become slow"
@@ -158,6 +159,12 @@ def lagging(own: Plight, successor: Condition) -> bool:
     """One that limps is a successor only to a hung verifier, and once that has stopped the cell any lag is better."""
     last_resort = successor.limping and own.delay_s > TOO_LONG_S
     return last_resort or (failing(own) and better(own.lag_s, successor.lag_s) and quicker(own, successor))
+
+
+def worth_taking(request: HandoverRequest, own: Condition) -> bool:
+    """The successor's side of `lagging`, by its own news of itself, which is fresher than the primary's."""
+    last_resort = own.limping and request.reason == HUNG and request.lag_s > TOO_LONG_S
+    return last_resort or not request.lag_s or better(request.lag_s, own.lag_s)
 
 
 def relieves(own: Plight, successor: Condition) -> bool:
