@@ -890,3 +890,10 @@ It now reads twenty moments. Some must be over 0.8, and all over 0.75. With the 
 
 The test of a crowd beside a single standby read the forecast of a failover at one moment, and allowed 1.1 of its limit. It failed at 5f49d673 with 1.2. But the forecast swings from 0.75 to 1.29 within two seconds at efa200ca too, and in none of 24 such runs was the failover late.
 It now holds the mean of twenty moments to the same 1.1, and kills the primary at the same time as before. The mean is 0.86 to 0.99 at three commits, and 5.8 if the heir's admissions take no account of its neighbour.
+
+## Faults planted in skips
+
+The rule for acks was [rewritten](bugs/standby-and-spare-without-the-store.md), so its three planted faults have new text. The scripts that catch two of them are as they were.
+
+Since 800404a9 a recovery does not wait for a standby whose last call to the store failed. In the script for a takeover that trusts a restarted disk, the restarted primary then recovered the cell, which is safe, and the planted fault was never reached.
+The script now waits until the standby has read the record before it starts that disk. It catches the fault again.

@@ -78,6 +78,8 @@ def a_skipped_standby_takes_over_from_the_reserve():
 def a_skipped_standby_waits_for_the_disk_that_was_not_rolled_back():
     sim, mend_records = out_of_reach_of_records(for_s=8)
     start_old, start_good = skip_then_lose(sim, mend_records, ("rollback", "s0"), ("kill", "s1"))
+    heir = sim.machines["s2"]  # while it cannot reach the store, s0 would recover the cell and nobody take it over
+    sim.run_until(lambda: "no other server confirms" in heir.status(0).waiting_for, 5, "s2 to read the record")
     start_old()
     sim.run_for(3)
     doubts(sim, "s1")
