@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
-from sim.test_two_losses import LATE, ROOMS
+from sim.test_two_losses import ROOMS
 from simulated import fleet, running, scenario
 
 from draftcell.lab.scenario.spec import VerifierSpec, load_scenario
@@ -36,7 +36,6 @@ def test_replies_resume_after_a_power_cut_that_empties_every_cache():
     sim.conclude()
 
 
-@pytest.mark.xfail(strict=True, raises=LATE, reason="return-to-a-hub-with-a-full-cache.md")
 def test_a_cell_returns_to_its_hub_only_once_the_cache_has_room_for_its_rider():
     newcomer = {"cell": 0, "count": 1, "join_s": [3.5, 3.6], "prompt_bytes": 5000, "reply_tokens": 600}
     neighbours = {"cell": 6, "count": 6, "prompt_bytes": 1200, "reply_tokens": 300}
