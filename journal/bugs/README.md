@@ -31,6 +31,8 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [The live page understates outages, and shows one that there is not](live-page-misleads-in-an-outage.md) | open | testers of the live page and of a pilot's operation |
 | [A helper with a real model tokenises its guests' prompts on its event loop](helper-tokenises-on-its-loop.md) | open, and found only by reading | the author of [the phones' accounts](../accounts.md) |
 | [Staff are refused behind the crowd at a station with no verifier](staff-wait-behind-the-crowd.md) | open | a tester of a pilot's operation |
+| [Without lending, an idle station with no verifier refuses a long prompt for ever](idle-station-refuses-for-ever.md) | open | a tester of the fixes to lending |
+| [One prompt that hangs a pilot's tokenizer holds up another station's newcomers](hung-tokenizer-holds-a-helpers-newcomers.md) | open | a tester of the fixes to lending |
 | [In one storm day, two cells admitted nobody for over 15 s](cells-admit-nobody-in-a-storm.md) | open, and not traced | the bench's checker, in one run of `benchmarks/storm.py 5 88123 1.5` on 0.7.0 |
 | [A disk that is slightly too small deletes and fetches its copy again and again](small-disk-fetches-its-copy-again.md) | open | a tester of the operator's tools |
 | [A refusal says to ask again in 0 ms](refusal-with-no-time-to-retry.md) | open | a tester of the promises, 24 times in one storm |
@@ -57,9 +59,7 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [A nearly full fleet refuses new riders at the end of a change of model](refusals-in-a-change-of-model.md) | open | [simulating the change](../engines.md#measured) |
 | [A cell that is full of long replies admits nobody until one ends](long-replies-keep-a-cell-dark.md) | partly fixed | [random fleets](../quiet-pools.md#dark-cells) |
 | [A failover takes over 5 s among very distant stations](failover-among-far-stations.md) | open | the review of 0.3.0 |
-| [A cell returns to a hub whose cache has no room for it, and its rider is stuck](return-to-a-hub-with-a-full-cache.md) | open | `chaos` |
 | [By default, a second loss keeps riders waiting for over the promised 5 s](one-loss-too-many.md) | open | the tests of overlapping losses |
-| [A cell stops if its primary keeps stalling while its standbys' verifiers are hung](stalling-primary-with-hung-standbys.md) | partly fixed | the test suite, in the simulator |
 | [Replies resume late when most of a pool is lost at once](more-servers-lost-than-planned-for.md) | open | the review of 0.3.0 |
 | [A rider waits in a cell that reaches no server of the old one](move-to-a-cell-that-is-cut-off.md) | partly fixed | the review of 0.3.0 |
 | [Very weak phones resume late after they lose every link](phones-too-weak-to-dial-in-time.md) | partly fixed | the review of 0.3.0 |
@@ -102,6 +102,12 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [One flipped bit kept a cell in doubt of a server that never existed](flipped-bit-names-a-server.md) | fixed | a tester of saved state |
 | [One file that would not open kept a server from starting](file-that-will-not-open.md) | fixed | the check of the promises |
 | [A primary that started in a radio dropout gave riders' places away](new-primary-in-a-radio-dropout.md) | fixed | the check of the promises |
+| [While etcd was down, the loss of a standby and then the spare stopped a cell for good](standby-and-spare-without-the-store.md) | fixed | a tester of saved state, on real processes |
+| [Spares waited for servers that could not reach the store](spares-wait-for-standbys-with-no-store.md) | fixed | a test that failed or passed as its run shifted, `test_other_candidates_recover_a_cell_whose_standbys_cannot_reach_the_store` |
+| [A cell went home to a KV cache that had no room for it](return-home-to-a-full-cache.md) | fixed | `chaos`, in seed 77001165 of the fleet `notices` |
+| [A cell returns to a hub whose cache has no room for it, and its rider is stuck](return-to-a-hub-with-a-full-cache.md) | fixed | `chaos`, in seed 77001165 of `notices` at 28a7863f, once that seed had a test again |
+| [A helper refused turns for want of tokens that no check needed](helper-misses-lost-tokens.md) | fixed | `test_trees_keep_the_promises_through_faults[2]`, which failed at 5f49d673 and passed as its run shifted |
+| [A cell stops if its primary keeps stalling while its standbys' verifiers are hung](stalling-primary-with-hung-standbys.md) | fixed | the test suite, in the simulator |
 | [`restart` rolled a refused etcd password through the fleet](restart-spread-a-refused-password.md) | fixed | a tester of the operator's tools |
 | [Three commands exited with 0 with their job undone](commands-said-done-too-soon.md) | fixed | a tester of the operator's tools |
 | [The notice went on waiting for a server that was back](notice-waits-for-a-server-that-is-back.md) | fixed | a trial of another wait |

@@ -13,7 +13,8 @@ A cell gives a model that its primary does not run, as at a pilot's station or d
 
 ## What causes it
 
-The primary counts with its own tokenizer (`engine/seating/vetting.py`). If its own model has no cache, it does not look at the other's either (`Placement.outgrows_every_cache`). The first case needs only that, and the simulator shows it with one tokenizer.
+The primary counts with its own tokenizer (`engine/seating/vetting.py`). If its own model has no cache, it does not look at the other's either (`Placement.outgrows_every_cache`). The simulator shows the first case so, with one tokenizer.
+The helper's own check then misses it. By the tester's reading, a newcomer is marked as one only once, and that poll is spent on vetting (`engine/lending/helpers.py`).
 
 A verifier of the model that answers would have to do the vetting. That has not been tried.
 

@@ -1,8 +1,10 @@
 # A cell returns to a hub whose cache has no room for it, and its rider is stuck
 
-State: open
+State: fixed
 
 Found by: `chaos`, in seed 77001165 of `notices` at 28a7863f, once that seed had a test again
+
+This is the first account of the bug. [The fix](return-home-to-a-full-cache.md) has a file of its own.
 
 ## How it shows
 
@@ -31,4 +33,4 @@ None was tried. A planned move to a worker should wait until the room that the w
 
 ## The test
 
-`test_a_cell_returns_to_its_hub_only_once_the_cache_has_room_for_its_rider` in `tests/sim/test_open_waits.py` is expected to fail.
+`test_a_cell_returns_to_its_hub_only_once_the_cache_has_room_for_its_rider` in `tests/sim/test_open_waits.py` was expected to fail until then.

@@ -1,6 +1,6 @@
 # A cell stops if its primary keeps stalling while its standbys' verifiers are hung
 
-State: partly fixed
+State: fixed
 
 Found by: the test suite, in the simulator
 
@@ -24,6 +24,8 @@ The cell goes back after about 5 s, and stays. When the fix was first tried, see
 
 ## What is left
 
+Nothing, since 35652afe. The rest of this section describes the code before it.
+
 If the verifiers hang just as the stalls begin, the standbys do not know it yet, and one takes over. Riders then wait for 6.0 s, and with other timings for about 7 s, where the promise is 5 s.
 
 | At | What happened, in the simulator at ae24d174 |
@@ -35,10 +37,10 @@ If the verifiers hang just as the stalls begin, the standbys do not know it yet,
 
 The two ends judge the request by different rules. The primary knows that any lag is better than a hung verifier. But `Cell.receive` drops the request unless the primary's lag is over twice the receiver's own, and half a second more (`rule.better`). A stalling server reports 2.1 to 2.4 s, so the hang must be nearly 5 s old.
 
-In a trial that left out the receiver's check, the longest wait was 3.0 s and every promise held. A fix should leave it out only for a last resort, and has not been made.
+In a trial that left out the receiver's check, the longest wait was 3.0 s and every promise held. Since 35652afe it is left out for a last resort, and only then.
 
 ## The tests
 
 `test_a_primary_that_keeps_stalling_and_has_no_successor_shows_its_tokens[True]` in `tests/sim/test_prefill.py`, and `tests/sim/test_last_resort.py`, with three or four servers, and with lending or without.
 
-`test_its_riders_resume_within_the_promised_5_s` in `tests/sim/test_prefill.py` is expected to fail.
+`test_its_riders_resume_within_the_promised_5_s` in `tests/sim/test_prefill.py` was expected to fail until that fix.

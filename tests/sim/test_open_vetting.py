@@ -1,11 +1,14 @@
-"""A primary that does not run the model which answers, as at a pilot's station."""
+"""A primary that does not run the model which answers, as at a pilot's station or one with no verifier."""
+
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 from open_bugs import open_bug, promised
-from sim.test_guests_vetted import asking, bare_station, helpers
-from simulated import Probe, running
+from sim.test_guests_vetted import GPU, asking, bare_station, helpers
+from simulated import Probe, fleet, running
 
+from draftcell.engine.lending.screening import GuestScreening
 from draftcell.lab.sim import switching
 from draftcell.lab.sim.verifier import Accelerator
 from draftcell.models.base import NO_LIMIT
@@ -13,6 +16,7 @@ from draftcell.protocol import phone as wire
 from draftcell.protocol.wording import Wording
 from draftcell.settings import PilotSettings
 
+SMALL_THEN_LARGE = (2000, 2000, 60_000, 60_000)
 MISJUDGED = open_bug("primary-misjudges-another-models-request")
 
 
@@ -55,3 +59,31 @@ def test_a_prompt_that_fits_the_helpers_context_is_admitted(monkeypatch, scale):
     assert sum(part.tokens for part in helpers(sim)[0].verifier.parts(b"", request)) < 400
     answer = asking(sim, request).wait_for(wire.Admit | wire.Error)
     promised(isinstance(answer, wire.Admit), f"she is told: {answer}")
+
+
+@open_bug("hung-tokenizer-holds-a-helpers-newcomers")
+def test_a_helper_does_not_read_again_a_prompt_on_which_its_tokenizer_has_just_hung():
+    request, read = wire.Request("a prompt that hangs", 1, 5), []
+
+    def vet(request, done):
+        read.append(request)
+        done("the tokenizer hung on it", 5.0)
+
+    screening = GuestScreening(SimpleNamespace(vet=vet))
+    for now in 0.0, 1.0:
+        assert screening.objection(b"session", request, True, now) == "the tokenizer hung on it"
+    promised(len(read) == 1, f"it was read {len(read)} times")
+
+
+@pytest.mark.parametrize("lend", [True, pytest.param(False, marks=open_bug("idle-station-refuses-for-ever"))])
+def test_a_prompt_that_fits_only_the_spares_caches_is_answered_or_turned_away(lend):
+    verifiers = [{"server": 1 + n, "verifier": {"cache_tokens": tokens}} for n, tokens in enumerate(SMALL_THEN_LARGE)]
+    stations = [{"server": 0, "verifier": {"absent": True}}, *verifiers]
+    sim = fleet(GPU, {"count": 1, "join_s": 900}, servers=5, lend=lend, stations=stations)
+    sim.run_for(3)
+    probe = Probe(sim)
+    for _ in range(8):
+        probe.send(wire.Alive() if probe.all(wire.Admit) else wire.Ask(1, wire.Request("x" * 16_000, 1, 5)))
+        sim.run_for(1)
+    assert probe.all(wire.Admit | wire.Refuse | wire.Error)
+    promised(probe.tokens() or probe.all(wire.Error), f"an idle cell refused her {len(probe.all(wire.Refuse))} times")
