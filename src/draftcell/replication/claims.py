@@ -70,6 +70,7 @@ class Poll:
     ignored_s: float = 0.0  # for which those that are awaited have ignored it, and no new process has answered
     cell_site: tuple[str, ...] = ()  # by the fleet file
     tardy: tuple[str, ...] = ()  # far slower to answer than the others
+    slowest_s: float = 0.0  # that a server's last answer took, besides a round trip
     store_back: bool = False  # this server has only just reached the store again, and the others will soon do so too
     elsewhere: tuple[str, ...] = ()  # servers that have told a `blank` recovery that they know the cell
     enquiring: tuple[str, ...] = ()  # those that it still gives time to answer
@@ -280,13 +281,18 @@ def _unconfirmed(poll: Poll, record: Record, witnesses: list[str]) -> str:
 
 
 def _outranked(poll: Poll, record: Record) -> str:
-    """A better placed standby is given a moment to claim, and is passed over if it does not."""
+    """A better placed standby is given a moment to claim, and is passed over if it does not.
+
+    Servers that are slow to answer are as slow to claim. If the moment were over by then, all would claim at once,
+    and chance could give most of a hub's cells to one heir.
+    """
     heirs = {
         member: poll.answers[member].condition for member in (record.primary, *record.heirs) if member in poll.answers
     }
     own, phones = heirs[poll.me], max(condition.phones for condition in heirs.values())
     best = min(heirs, key=lambda member: heirs[member].rank(phones))
-    if best != poll.me and poll.waited_s < (LATE_S if own.willing else ABSENT_S):
+    moment_s = LATE_S + min(poll.slowest_s, ANSWER_S) if own.willing else ABSENT_S
+    if best != poll.me and poll.waited_s < moment_s:
         return f"{best.name} is better placed to take over"
     if own.hung and poll.waited_s < ABSENT_S:
         return f"{record.primary.name} may only have stalled, and this server's verifier has hung"

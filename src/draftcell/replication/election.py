@@ -226,6 +226,7 @@ class Election:
         answers[context.me] = self._testify(0)
         waited_s = now - self._began_at - context.longest_round_trip_s(self.stored.names if self.stored else ())
         tardy_s = HEARTBEAT_S + 2 * median_low(self._took_s.values() or [0.0])
+        delays_s = (took_s - context.longest_round_trip_s([name]) for name, took_s in self._took_s.items())
         poll = Poll(
             context.me,
             context.candidates,
@@ -243,6 +244,7 @@ class Election:
             in_fleet=context.in_fleet,
             covered=context.cover.read,
             tardy=tuple(name for name, took_s in self._took_s.items() if took_s > tardy_s),
+            slowest_s=max([0.0, *delays_s]),
             store_back=now < self._failed_at + PROMISED_RESUME_S,
         )
         founding = poll.record is None and context.me.name in poll.founders[:1] and len(poll.awaited) < 2
