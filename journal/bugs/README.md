@@ -18,6 +18,7 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [Riders who return from a tunnel overfill the caches, and running replies wait](returning-riders-overfill-the-caches.md) | open | testers of crowds and of the pool |
 | [A crowd with penalties makes a healthy verifier pass for a hung one](sampled-crowd-passes-for-a-hang.md) | open | a tester of the engines |
 | [A cell with a dead spare stays stopped if its primary dies during an outage of etcd](dead-spare-and-a-store-outage.md) | open | a tester of long-running fleets |
+| [Riders wait out a cut if only a spare of their station reaches the verifiers](only-a-spare-reaches-the-verifiers.md) | open | a tester of the fixes to lending, in one run |
 | [A compulsory system prompt shuts a cell that gives a model with another template](compulsory-prompt-shuts-a-cell.md) | open | the author of [the operator's rules](../operators-rules.md) |
 | [A primary judges another model's request by its own model](primary-misjudges-another-models-request.md) | open | a tester of the fixes to lending |
 | [A station has no notice for as long as its cell is in doubt](no-notice-in-a-doubt.md) | open | the author of [the fix for replaced notices](replaced-notice-in-doubt.md), whose cost it is |
@@ -33,6 +34,7 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [Staff are refused behind the crowd at a station with no verifier](staff-wait-behind-the-crowd.md) | open | a tester of a pilot's operation |
 | [Without lending, an idle station with no verifier refuses a long prompt for ever](idle-station-refuses-for-ever.md) | open | a tester of the fixes to lending |
 | [One prompt that hangs a pilot's tokenizer holds up another station's newcomers](hung-tokenizer-holds-a-helpers-newcomers.md) | open | a tester of the fixes to lending |
+| [A restarted station gives a final error for a prompt that fits a verifier which is down](final-error-while-a-verifier-is-down.md) | open | a tester of the fixes to lending, in one run |
 | [In one storm day, two cells admitted nobody for over 15 s](cells-admit-nobody-in-a-storm.md) | open, and not traced | the bench's checker, in one run of `benchmarks/storm.py 5 88123 1.5` on 0.7.0 |
 | [A disk that is slightly too small deletes and fetches its copy again and again](small-disk-fetches-its-copy-again.md) | open | a tester of the operator's tools |
 | [A refusal says to ask again in 0 ms](refusal-with-no-time-to-retry.md) | open | a tester of the promises, 24 times in one storm |
