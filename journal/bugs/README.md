@@ -101,6 +101,10 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [A cell that has not heard of a longer retention expires text by the old one](longer-retention-unheard.md) | impossible | reading the rules of expiry |
 | [vLLM in fp32 on a CPU can pick another token at a near tie](vllm-near-ties.md) | open | the trial of logits at a start |
 | [A removed server that ran again kept expired text](removed-server-keeps-expired-text.md) | partly fixed | a tester of the operator's tools |
+| [A cell went home to a KV cache that had no room for it](return-home-to-a-full-cache.md) | fixed | `chaos`, in seed 77001165 of the fleet `notices` |
+| [A helper refused turns for want of tokens that no check needed](helper-misses-lost-tokens.md) | fixed | a test that failed now and then |
+| [Spares waited for servers that could not reach the store](spares-wait-for-standbys-with-no-store.md) | fixed | a test that failed now and then |
+| [Slow heirs raced for a hub's cells, and one could get most of them](slow-heirs-race-for-a-hubs-cells.md) | fixed | a test that failed now and then |
 | [One flipped bit kept a cell in doubt of a server that never existed](flipped-bit-names-a-server.md) | fixed | a tester of saved state |
 | [One file that would not open kept a server from starting](file-that-will-not-open.md) | fixed | the check of the promises |
 | [A primary that started in a radio dropout gave riders' places away](new-primary-in-a-radio-dropout.md) | fixed | the check of the promises |
