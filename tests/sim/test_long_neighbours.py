@@ -29,7 +29,7 @@ def test_a_crowd_leaves_a_single_standby_the_time_to_prefill():
     for _ in range(20):  # the forecast swings by a third as copies fall behind and catch up
         sim.run_for(0.1)
         parts.append(estimate.recovery_s / estimate.most_s)
-    assert sum(parts) / len(parts) <= 1.1
+    assert sum(parts) / len(parts) <= 1.1 and parts[-1] <= 1.1
     sim.faults.inject("kill")
     sim.conclude()
 

@@ -712,7 +712,7 @@ def test_a_draining_standby_that_nobody_can_replace_is_kept_warm(lend):
     for _ in range(20):  # copies are made in bursts, so one moment says little
         sim.run_for(0.5)
         parts.append(standby.node.resources.prefill.cache.held / sim.primary().node.resources.prefill.cache.held)
-    assert min(parts) > 0.75 and max(parts) > 0.8
+    assert min(parts) > 0.75 and sum(parts) / len(parts) > 0.8
 
 
 @pytest.mark.parametrize(("riders", "prompt_bytes"), [(8, 600), (30, 200)])
