@@ -36,6 +36,19 @@ def test_a_mark_expires_only_its_own_line(stamp, gone):
     assert lines.expired(stamp_of(*stamp), {OWN: 10, EARLIER: CLOSED}) == gone
 
 
+@pytest.mark.parametrize(
+    ("rival", "closable"),
+    [
+        ({EARLIER: (3, 0), OTHER: (0, 0)}, [EARLIER, OTHER]),
+        ({OWN: (40, 24), OTHER: (0, 0)}, [OWN]),
+        ({OWN: (41, 25), OTHER: (1, 0)}, [OWN, OTHER]),
+        ({}, []),
+    ],
+)
+def test_a_rivals_line_at_0_is_spared_only_if_it_may_be_a_successors(rival, closable):
+    assert lines.closable(rival, OWN) == closable
+
+
 def test_clocks_and_marks_merge_by_maximum():
     ours, theirs = {1: (9, 2), 2: (5, 0), 3: (7, 7)}, {1: (4, 3), 2: (5, 0), 4: (0, 0)}
     assert lines.news(ours, theirs) == {1: (9, 3), 4: (0, 0)}

@@ -6,10 +6,12 @@ import pytest
 from sim.test_expiry_by_line import holders
 from sim.test_removed_cells import answer_to, power_cut
 from sim.test_scripted_histories import RETENTION_S
+from sim.test_site_disk import DISK, HOME, SITE, Sited, leaders
 from sim.test_vouching import Doubted
 from simulated import LONG, running
 
 from draftcell.lab.sim.world import BIRTH_DATE_S
+from draftcell.sessions.lines import second_of
 
 
 def set_dates(sim, ahead):
@@ -199,3 +201,67 @@ def test_what_a_primary_and_a_standby_serve_on_waking_outlasts_a_history_that_we
     sim.machines["s3"].folder.contents = ahead
     history.power_cut(away=())
     history.assert_kept()
+
+
+def assert_nothing_returns_with(history, away, comes_back):
+    sim = history.sim
+    sim.run_for(2 * RETENTION_S + 5)
+    assert [sim.machines[name].status(0).missing for name in leaders(sim) if name != away] == [[away]]
+    assert set(holders(sim, LONG)) <= {away}
+    comes_back()
+    sim.run_for(5)
+    assert not sim.record(0).unmerged
+    assert holders(sim, LONG) == []
+    assert history.request() == "unknown_session"
+
+
+@pytest.mark.parametrize("served_s", [0, 2])
+@pytest.mark.parametrize(("away", "fault", "restored"), [(DISK, "kill", HOME), (HOME, "pause", DISK)])
+def test_a_sites_term_that_one_machine_remembers_brings_nothing_back(away, fault, restored, served_s):
+    """A site's terms reach no store, so one restored folder is enough to forget them."""
+    history = Sited()
+    sim = history.sim
+    history.ask(0.5)
+    backup, heal = history.backups()[restored], history.site_alone()
+    for _ in range(2):  # or the recovery elsewhere would leap past its epoch
+        history.stop(*SITE)
+        history.start(*SITE)
+        sim.run_until(lambda: HOME in leaders(sim), 4, "the site to begin a term")
+    assert history.request(vouch=True) == "served"
+    sim.run_for(served_s)
+    comes_back = getattr(sim.faults, fault)(sim.machines[away])
+    history.stop(restored)
+    heal()
+    sim.machines[restored].folder.contents = backup
+    sim.watch.forget_epochs([sim.machines[away]])
+    history.start(restored)
+    assert_nothing_returns_with(history, away, comes_back)
+
+
+@pytest.mark.parametrize("served_s", [0, 2])
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_line_that_began_while_the_store_was_down_brings_nothing_back(fault, served_s):
+    """No record names that line, and with `served_s` at 0 its clock has not moved."""
+    history = Doubted()
+    sim, snapshot = history.sim, dict(history.sim.store.values)
+    leap(history, 2)
+    history.ask(0.5)
+    away, table = sim.primary(), history.primary().table
+    others, line, mend = sorted(sim.machines.keys() - {away.name}), table.line, sim.faults.etcd_down()
+    history.stop(*others)
+    history.start(*others)
+    sim.run_until(lambda: table.line != line and sim.serving(), 8, "the primary to go on in a new line")
+    assert history.request() == "served"
+    sim.run_for(served_s)
+    assert table.line not in history.primary().membership.record.open_lines
+    assert bool(second_of(table.clock)) == bool(served_s)
+    comes_back = getattr(sim.faults, fault)(away)
+    history.stop(*others)
+    mend()
+    sim.store.restore(snapshot)
+    sim.watch.give_up()
+    sim.watch.forget_epochs([away])
+    for name in others:
+        sim.machines[name].folder.contents = {}
+    history.start(*others)
+    assert_nothing_returns_with(history, away.name, comes_back)

@@ -350,7 +350,7 @@ class Primary:
             return False
         if known.epoch < self.epoch and not known.went_on_without(self.membership.record):
             return False
-        self.ageing.hear_of([*known.open_lines, *(line for line, (clock, *_) in theirs.items() if clock)])
+        self.ageing.hear_of([*known.open_lines, *lines.closable(theirs, self.table.line)])
         if self.ageing.closing and self.serving(self._context.clock.time()):
             return True
         self._context.rival = known
@@ -480,8 +480,9 @@ class Primary:
             but = f" but {', '.join(missing)}, so sessions that no phone vouches for must wait" if missing else ""
             self._context.log(f"merged the copy of every server that may hold the cell{but}")
             self.doubt.void_waits()
-            if self._on_site:
-                self.membership.amend(replace(self.membership.record, found=self.doubt.found))
+            if self._on_site:  # it serves with no swap, so this names what a first swap would
+                still_open = lines.still_open(self.table.lines)
+                self.membership.amend(replace(self.membership.record, found=self.doubt.found, open_lines=still_open))
         if complete:
             self.doubt.drop_short()
         if complete and self.doubt.recorded and self._streams.promote(self._context.clock.time()):

@@ -127,6 +127,15 @@ def closing(lines: Lines, now: int, retention_s: int) -> Lines:
     return {line: (lines[line][0], CLOSED) for line in still_open(lines) if line != line_of(now)}
 
 
+def closable(rival: Lines, own: int) -> list[int]:
+    """Which of a rival's lines a primary may close, if a write of its own is then confirmed.
+
+    A line at 0 may be that of a successor which has yet to fence this primary, so a confirmed write proves nothing
+    about it. But a successor knows this primary's line. A copy that does not is from a history that never met this one.
+    """
+    return [line for line, (clock, *_) in rival.items() if clock or own not in rival]
+
+
 def made_under(retention: Retention, decided: Lines, known: Lines) -> Lines:
     """Those lines, with the retention after each mark that has risen."""
     return {line: (*state, *retention) if state[1] > known[line][1] else state for line, state in decided.items()}
