@@ -17,7 +17,7 @@ Working through the paused primary showed two ways to lose text, and the simulat
 1. **A winner that is unfinished keeps a loser's tail.** The rank then stands for the winner's own tokens only: it sorts just below that request, above every earlier one, and then by the winner's length (`Version.as_prefix`).
    A primary ranks the session again before it shows the tail. A deterministic engine gives one text, so its longest copy always survives, whatever the dates.
 2. **The record lists the open lines.** A primary on blank disks therefore closes the lines that only the store remembers.
-3. **A serving primary closes a rival's lines before it gives way,** if its own is old enough. Its standbys follow no history that they have never met while they hear it. Only the present history can have a write confirmed, so this needs no date.
+3. **A serving primary closes a rival's lines before it gives way,** if its own is old enough. Its standbys follow no history that they have never met while they hear it. Only the present history can have a write confirmed, so this needs no date. That includes [a line that no swap has named](bugs/unnamed-line-brings-back-text.md).
 4. **A primary that goes on by a census, with none of its listed standbys, begins a line,** as a recovery does. The model always did: its primaries never wake. If it meets its own line closed before that, it stands down.
    A line is also begun by one that has lost any two of the processes that its record lists. At first one surviving standby was taken for enough. But if that slept too, the other standby and the reserve could run the line's clock on, and be restored. A backup of theirs then expired fresh replies at the next power cut, in 12 simulated runs of 12.
 5. **A server whose record has a forgotten epoch drops its copy** once it has watched the stored record's primary serve for `retention_s` without it.

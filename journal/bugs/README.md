@@ -135,6 +135,7 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [`apply` took edits that stopped cells, or gave them a pilot's model](edits-that-darkened-cells.md) | fixed | testers of the operator's tools |
 | [Riders got another station's notice after a cell had moved](moved-cell-took-its-new-homes-riders.md) | fixed | a tester of the operator's tools |
 | [An app that had waited out a doubt got another text](ask-in-doubt-names-no-text.md) | fixed | reading the clients |
+| [A forgotten term whose line no record named brought back expired replies](unnamed-line-brings-back-text.md) | fixed | `chaos` |
 | [A hanging dial was not repeated when a restored cell's epoch was lower](hanging-dial-after-a-restore.md) | fixed | `chaos` |
 | [An idle link between servers stays clogged after a cut](idle-link-stays-clogged.md) | fixed | `chaos` |
 | [A spare kept expired text while etcd was down](spare-keeps-expired-text.md) | fixed | a tester of disks |
