@@ -24,3 +24,8 @@ A reply that has begun waits as before, since a failover or a corrected date may
 ## What it cost
 
 While a primary's date is wrong and it does not yet know, new requests fail at once, where they used to wait for it to be put right. Phones of 0.7.0 show the three words as part of the reason.
+
+## A primary with a wrong date
+
+The fix at first made every denial of a primary final. One whose date was an hour ahead then turned good tokens away for good, and never counted the denials that make it give its cell up. `tests/ops/test_dates.py` caught that.
+Now its denial is final only while some other server's date is within 2 s of its own. Otherwise the phone tries the standbys, as it used to.

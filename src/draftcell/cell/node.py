@@ -125,6 +125,7 @@ class Node:
         self.editions = EditionLinks(self._peers)
         self._removals = Removals(name, self.copies, self._peers)
         self._listener = PhoneListener(clock, tokens, verifier, self.cells.get)
+        self._listener.date_in_doubt = self.copies.dates.out_of_step
         self.logbook = self._listener.logbook
         self.logbook.server = name
         share = self._share = verifier if isinstance(verifier, SharedVerifier) else None

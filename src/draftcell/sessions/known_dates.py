@@ -113,6 +113,11 @@ class KnownDates:
     def latest_of_peers(self) -> float:
         return self._latest_of(list(self._of_peers.values()))
 
+    def out_of_step(self) -> bool:
+        """Other servers have given their dates, and none bears this machine's out."""
+        gaps_s = [abs(self._clock.date() - self._latest_of([readings])) for readings in self._of_peers.values()]
+        return min(gaps_s, default=0.0) > SLACK_S
+
     def _follow_furthest(self) -> float:
         """The date that births would have now, had this machine's never been put back.
 

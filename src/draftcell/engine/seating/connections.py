@@ -98,6 +98,7 @@ class PhoneListener:
         self.logbook = Logbook(clock)
         self.accounts = Accounts()
         self.directory: Callable[[str, str], Found | str] = lambda station, rider: "this server is starting"
+        self.date_in_doubt: Callable[[], bool] = bool  # so this server may take a good token for expired
         self._tokens = tokens
         self._verifier = verifier
         self._find = find
@@ -214,7 +215,7 @@ class PhoneListener:
         self.denials.add(connection.grant.name or rider or token, reason, self.clock.time())
         if not sure:
             connection.close(reason)
-        elif self._is_last_word(connection):
+        elif self._is_last_word(connection) and not self.date_in_doubt():
             connection.close(f"{DENIED}{reason[:MARKED_REASON_CHARS]}{BY_PRIMARY}")
         else:
             connection.close(f"{DENIED}{reason}")
