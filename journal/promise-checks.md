@@ -11,6 +11,30 @@ The first two were fixed after it, and their scripts then passed. So was [a wait
 
 A row is judged only by what that check's runs showed. So "held" does not close [a known issue](../docs/known-issues.md) that they did not meet.
 
+## The checks for 0.8.0
+
+Three testers who had written none of the code tried 7135251e, which is 0.7.0 under a new number. Others then tried the fixes. Each had under an hour on three or four cores of a busy machine, so waits in overloaded storms were not counted.
+
+| Part | At | What held | New bugs |
+| --- | --- | --- | --- |
+| The core, by a record of phones' requests | 7135251e | Six storms: 86 faults, 998,000 tokens, and 36,100 checks that acknowledged text was still saved. No token was lost or wrong. | Four, of which the worst [gave admitted riders' places away](bugs/new-primary-in-a-radio-dropout.md) |
+| Clients and connectors | 7135251e | 3,888 replies from a plug-in, the built-in engine and vLLM; 650 responses continued through a change of tokenizer; 294 reloads in Chromium | Eight. Four were wrong answers after a change of model or of notice, and one prompt stopped every verifier of a model. |
+| The operator's tools | 7135251e | Seven storms of 141 steps, with TLS, etcd's passwords, restores, rotations and three upgrades from 0.7.0 | Eight, among them [an `apply` that deleted sessions](bugs/apply-deleted-sessions-unasked.md) and [a `restart` that darkened every cell](bugs/restart-spread-a-refused-password.md) |
+| The fixes to saved state | 3c07ec28 | Four upgrades from 0.7.0; 14 losses of both standbys and then a zone; four of five storms, with 28 erasures, dropped unsynced writes and etcd's passwords | Four. One was a regression: the fifth copy could stop a cell while etcd was down. |
+| The fixes to the gateway and clients | 7292ff43 | 936 responses in four storms; phones and stores of 0.7.0 | Six. Two were regressions, and one of those changed shown text. |
+| The fixes to lending and to the commands | 3c07ec28, c122b856 | No request stopped a server; 262 replies from vLLM behind stations with no verifier | Nine. One was a regression, which [served flagged text](bugs/moderation-faults.md#why-there-is-no-circuit-breaker). |
+
+The first tester went through a list of 312 promises from the manual. It found 77 held, many of them only in part, and 20 broken, and it did not check 215. The broken ones were those four bugs and known ones.
+
+What that says of the method:
+
+- The storms alone found almost nothing. Nearly every bug came from reading the code where two features meet, and above all from a pilot or a change of model beside something else.
+- Every tester of fixes found a regression within half an hour, although each fix had its own test and passed its reproducer.
+- Several fixes mended the case and not the rule. "No verifier in reach" missed a pilot's verifiers, and "a wrong password" missed a user with no role.
+- Two regressions were caught only by older tests on real processes, which the authors had not run: a final denial from a primary with a wrong date, and a reload that no longer renewed an outdated token.
+
+These were not tried: an identity provider, expired certificates, pools of over ten verifiers under faults, hubs in an overload, and two real browser tabs writing at once.
+
 ## The twenty-first check: the new admission
 
 A tester who had not written it had half an hour with the door, the pool and zones. That was the commit before newcomers were kept off full verifiers. No confirmed text was lost or changed.
