@@ -171,6 +171,17 @@ def test_a_session_that_has_gone_elsewhere_gets_no_slot_that_comes_free_later():
     assert not any(job.session == gone.entry.key for jobs, _ in server.batches for job in jobs)
 
 
+def test_nor_does_it_after_an_idle_spell(monkeypatch):
+    server = serving(0.004)
+    monkeypatch.setattr(server.runner.ahead, "_pays", lambda *_: False)  # so no batch runs that nobody planned
+    server.texts.clear()
+    server.run(5)
+    server.batches.clear()
+    server.open(100)
+    server.run(0.1)
+    assert {job.session for jobs, _ in server.batches for job in jobs} == {b"100"}
+
+
 def test_two_turns_at_one_position_get_the_same_token_of_a_reply_that_has_ended_ahead():
     """A session is in a running batch and in a queued one after its phone has left and resumed."""
     server, verdicts = Server(0.004), []

@@ -105,6 +105,11 @@ class RunAhead:
         """A pause or an idle spell counts for little."""
         self.gap_s += DELAY_SMOOTHING * (min(gap_s, self._cost.fixed_s) - self.gap_s)
 
+    def expire(self, now: float) -> None:
+        """Call before a planned batch too, since the verifier may have been idle for long."""
+        if self._ready:
+            self._ready = {run: None for run in self._ready if now < run.until}
+
     def submit(self, jobs: list[Job], done: Done) -> None:
         """A planned batch may need the tokens of the running one's extra jobs, so it is not queued behind those."""
         if self._extra or self._held:
@@ -192,8 +197,7 @@ class RunAhead:
             if run is not None:
                 self._extend(run, verdict)
         answer = None if planned is None else partial(planned.done, self._answer(step, planned, verified))
-        if self._ready:
-            self._ready = {run: None for run in self._ready if verified.end < run.until}
+        self.expire(verified.end)
         while self._held and not self._extra:
             self._held.popleft()()
         if not self._running and self._pays(count := self._spare(self._cost.max_batch), len(step.jobs)):

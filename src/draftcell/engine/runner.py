@@ -133,6 +133,7 @@ class BatchRunner:
         self.last_s = self._cost.predict(len(jobs), *self._drafted_and_prefilled(jobs))
         self.due_at = max(self.due_at, now) + self.last_s
         self.batches += 1
+        self.ahead.expire(now)
         self.ahead.submit(jobs, partial(self._answered, jobs, reserved, then))
 
     def _drafted_and_prefilled(self, jobs: list[Job]) -> tuple[int, int]:
