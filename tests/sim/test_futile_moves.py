@@ -1,8 +1,11 @@
 """No standby can stop a handover, and no handover is made that cannot help."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
-from simulated import epochs, flowing, longest_gap_s, running
+from open_bugs import open_bug, promised
+from simulated import epochs, fleet, flowing, longest_gap_s, running
 from warm import shared
 
 from draftcell.settings import ControlSettings
@@ -170,3 +173,23 @@ def test_riders_who_hang_up_while_a_return_home_is_held_are_not_taken_for_phones
         sim.riders[phone].phone.links.close()
     sim.run_for(6)
     assert epochs(sim) == 2
+
+
+@open_bug("cell-keeps-returning-to-a-slow-home")
+def test_a_cell_leaves_only_once_a_home_whose_verifier_stays_slow():
+    verifier = {"max_batch": 8, "fixed_ms": 20, "prefill_token_ms": 2, "max_batch_tokens": 64}
+    sim = fleet(verifier, {"count": 4, "prompt_bytes": 400, "reply_tokens": 100, "think_s": 1}, lend=True)
+    sim.run_for(4)
+    home = sim.primary()
+    repairs = [sim.faults.slow_verifier(machine) for machine in sim.machines.values() if machine is not home]
+    sim.faults.slow_verifier(home)
+    sim.run_for(10)  # with nowhere better to go, the home's fit takes the slow batches for usual
+    for repair in repairs:
+        repair()
+    at_home = [True]
+    for _ in range(600):
+        sim.run_for(0.1)
+        at_home.append(sim.primary() is home)
+    departures = list(pairwise(at_home)).count((True, False))
+    assert departures
+    promised(departures == 1, f"it left {departures} times, and each doubles the time for which it then stays away")
