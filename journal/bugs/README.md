@@ -14,6 +14,7 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [Tokens were lost with the primary's zone, just after both standbys](zone-lost-after-both-standbys.md) | partly fixed | a tester of saved state |
 | [After a collapse, `bench` reported the sessions of 16 cells as lost](cells-unread-after-a-surge.md) | open, and only suspected | the bench's checker, in one run of [a surge](surge-collapses-the-stations.md) at full size |
 | [A surge collapses stations that are short of CPU, and they do not recover](surge-collapses-the-stations.md) | open | the full storm day, and then a trial that gave every station four times its riders for 20 s |
+| [A small cell keeps returning to a home whose verifier is slow](cell-keeps-returning-to-a-slow-home.md) | open | `chaos` |
 | [A crowd at many stations at once is admitted to three times what their verifiers can serve](crowd-overfills-a-pool.md) | open | a tester of crowds |
 | [Riders who return from a tunnel overfill the caches, and running replies wait](returning-riders-overfill-the-caches.md) | open | testers of crowds and of the pool |
 | [A crowd with penalties makes a healthy verifier pass for a hung one](sampled-crowd-passes-for-a-hang.md) | open | a tester of the engines |
