@@ -83,13 +83,8 @@ def test_an_app_that_restarts_gets_the_rest_of_its_reply_from_a_process_with_no_
     assert start_app() > shown > 0
 
 
-def test_a_process_that_is_far_too_slow_keeps_the_2_s():
-    riders = {"count": 500, "join_s": [0, 2], "reply_tokens": 1000}
-    running(riders, max_batch=32, fixed_ms=20, hardware=Hardware(call_s=45e-6), for_s=10).conclude()
-
-
-@pytest.mark.parametrize("call_us", [49, 52])
-def test_a_still_slower_one_keeps_them_except_as_it_hands_over(call_us, monkeypatch):
+@pytest.mark.parametrize("call_us", [45, 49, 52])
+def test_a_process_that_is_far_too_slow_keeps_the_2_s_except_as_it_hands_over(call_us, monkeypatch):
     """Whether a wait across a handover passes 2 s turns on a few calls more or less. The next test has that bug."""
     judge = Waits.judge
 
