@@ -897,3 +897,74 @@ The rule for acks was [rewritten](bugs/standby-and-spare-without-the-store.md), 
 
 Since 800404a9 a recovery does not wait for a standby whose last call to the store failed. In the script for a takeover that trusts a restarted disk, the restarted primary then recovered the cell, which is safe, and the planted fault was never reached.
 The script now waits until the standby has read the record before it starts that disk. It catches the fault again.
+
+## A reading from efa200ca to 3c99447c
+
+A model that wrote none of these read each commit that changed or deleted an existing test, checker, judge or stand-in, whatever its title. No scenario changed. A verdict is from reading alone unless its row names a run or a planted fault.
+The reader wrote the restorations in 39fd316c and 53110844, and nobody else has read those.
+
+### Looser, and left
+
+| Commit | What | Verdict |
+| --- | --- | --- |
+| 45c95b94, 57551e4e | A process that is far too slow | **A wait across a handover may take 2.5 s, where 2 s is promised.** The old test passed at 627b7717, so 39fd316c restored it. After d3147709 it failed with 2.196 s, and it was taken out again. Three of twelve speeds are late at efa200ca, and five now. [The bug](bugs/handover-before-a-first-token.md) is open, and has an expected failure. |
+| aaeaa0dc | The default floor's cost | **The limit fell from 0.98 to 0.971.** The old test's seed gives 0.984 at efa200ca and 0.977 now, so it cannot be restored. The sum of six seeds is 0.975 at both, so the cost has not grown. The slowest riders are now checked in six runs. |
+| fdd70a5c | `losses` in `chaos` | **Half of the pressures with two strikes now keep room for one.** In a narrow pool their second strike then earns every cell 5 s, where cells that it did not strike had 2 s. The other half are as before, and the default is now met at all. Storms with a fixed seed may have shifted. |
+| 73ca11dc | The judge of later replies | Far stricter on faults and wrong dates. **But it owes nothing for 3 s after an erasure,** where a quiet fleet owed a reply from about 1 s and a fifth of the delay. It also counts from the date in the erasure's id, and not from the true moment. With right clocks the fleet of late erasures checks that date. With a wrong one, only the tests of the command do. |
+| 43ca8227 | Who knows of an erasure | **A wider excuse,** with no test in its commit. A standby is not taken to know its primary's erasures while either direction between them is cut. The reason is sound. No fault was planted. |
+| 1c4be18d | Other tokens | **A wider excuse,** which still needs an engine that wavers, a restore and a wrong date together. Its test fails a run that lacks any one. |
+| 54e5d087 | The share of seeds that need an excuse | The new fleet may use the excuse for later replies in 35% of seeds. The others keep their 8%. Three planted faults show that it still catches losses. |
+| 7afa54ce, 47c4a0e0 | The concern about denials | **It needs three phones, where one could raise it.** That is the intended change, and both sides are tested. So a station whose one or two phones are all denied raises nothing. |
+| 9aa3369a | `why` after a failover | **The test denies its riders again,** since only the dead primary had recorded their denials. So nothing shows that a denial is explained after that server's loss, and it no longer is. |
+| 9d457b2a, 63f036a4 | Late seeds | Stricter than efa200ca, which ran none. But five share one expected failure, so four can change unseen. At 627b7717 only 77001165 and 82000005 were late. The first had passed at efa200ca, but the script of its bug failed there too, so the bug was old. 181cff0b has fixed it. |
+| ad1695be | A wrong date of etcd | A new expected failure: if that date is an hour behind, a later reply is taken. 0.7.0 did not use it. Two older expected failures pass. |
+
+### Looser, and restored
+
+| Commit | What was lost | Now |
+| --- | --- | --- |
+| ad1695be | The test that a reply which keeps an earlier copy's tokens is as old as that copy. The rule stayed. Without it, all of `tests/replication` and the simulated tests of erasures, later replies and frozen clocks passed, although erased tokens could be spared. | It is back, and fails for that fault. |
+| ad1695be | The script in which every server's date is wrong. Its successors spoil only a site's dates, or etcd's. | It is back with dates an hour ahead and 15 s behind, and passes. |
+| 9aa3369a | The comparison of a denial's whole reason. A standby that marked its denial as the primary's, which stops a phone, passed `tests/sim/test_denials.py` and the first test of `tests/ops/test_missed_editions.py`. | A new test fails for that fault. |
+| 7ca259fe | A draining standby's warmth had to pass 0.8 at only one moment of twenty. | The mean must pass it. That is 0.810 and 0.806, and was 0.814 and 0.820 at efa200ca. |
+| 943078a0 | The forecast at the moment of the kill | It is held to 1.1 again, beside the mean. It is 0.92. |
+| dd466df0 | The spare could ask its peers again during the move, and so hear of the erasure another way. | It cannot until the move has ended. |
+| 26d01c2d | Any stream could be told to wait before it ended. | Only one whose reply has left the cell may. It gets exactly one error. |
+
+The warmth and the forecast are in virtual time, so they cannot fail by chance. But a change to the core can shift either over its limit, as one did the slow process.
+
+### As strict, or stricter
+
+| Commits | Why |
+| --- | --- |
+| 6a6b489f | A service that rejects every text is now an outage. `tests/rules/test_moderator.py` has 400 and 413 for one text. |
+| aaa917ba | A stopped response may now be named. With the check of parts taken out, the new form fails. |
+| 6fccd3e1 | It passes over moments of another case, and needs two others. It fails without its rule. |
+| 8d95143c, and the rest of ad1695be | The tests of stopwatches, leases and ages went with that design. The form of an id lost its own test, but an id outside that form fails `tests/ops/test_erase_dates.py`. |
+| 7dd489cd | The judge's planted birth needs the second look off. Alone, that fault fails six rows of `tests/replication/test_births.py`. |
+| 49c4b2ec, 451ad761, 6e710b38, 8c877791 | Exact values that follow the product: one more server is called, an exit code is 1, a format is 5, and a message is reworded. |
+| e0184946, 811f277a, 627b7717, 09659704, 35896407 | Tests that are new in 0.8.0 follow their rules. Each has more cases than before, or as many. |
+| 58ef5ca9, cef771c2, 92a3be1d, d828e4af | The same faults are planted in rewritten code, and must still be caught. |
+| 44c4d747 | An expected failure tries three speeds. The cases that must pass are the same. |
+| ae24d174, d1da11c6, 9c9a34be, 6f70f88b, fa64e893, 896a40ab | Stricter. Each new expected failure is a case that was not run before. |
+| e29cdff1, 11c2d49b, 35652afe, 8bdcb1d0 | An expected failure must now pass. |
+| f723c694, f4818887 | They skip runs whose results were ignored, and delete folders. |
+| 6d868098, e443b75f, 6bcd42ce, d1e66a41, 0b3765be, 3f5e4a65, 28cfa20c, d9294eb1, e5b4b868, 9078907f, f7d7757a, 18a2a838 | A stand-in, an import, a name or a layout follows the code. No limit or expected value is eased. |
+| 362a8a95, 9a499029, 3bfd15ec, 67a2d1d0, 13e9813f, eadd461d, 09b8b9d8, 1ce3e374, e5249a58, d6d7d533, 33f87455, 5d465577, ec79380c, 6fdb50e3, a555f958, b95b26eb, 8dded472, 1cd9e4f8, 4b9b1a07, 93b002d0, 3ca096b3, d2282ac2, 28a7863f, 77dc6c7a, a27fe965, 84e83d87, ef936a1c, 8ab30c55, 800404a9, f5614eec, a2d53b6a, e98e0b26, 2d5707bf, f2488fd4, 11169a81, 4a277cf2, d3147709, 37129f69 | They only add tests or cases. |
+
+f0a027b1 records 0.7.0's folders again, since the first recording named a folder of its machine. An edit of that name was tried first, and broke the file's checksum.
+
+### The promises
+
+Ten assumptions and several exceptions have left [the promises](../docs/promises.md), and none came in under that name. These lines promise less than they did:
+
+- An erasure may take a request from its first 3 s. That was a second, plus a tenth of the time that the news took, so it is worse if the news takes under 20 s.
+- It may take a later request if etcd's date is wrong. That reliance is new.
+- It may take one that repeats an earlier request's text, even a system prompt. 0.7.0 did that too, but did not list it.
+- Exported spans are outside an erasure's reach. Only the page on monitoring had said so.
+- A disk that cannot be read, or is full and copies on write, was an assumption and is now among what no design can promise.
+
+### New tests without their fixes
+
+Sixteen fixes were taken out, one at a time, and each one's new test failed: 9a499029, 93b002d0, 5d465577, 362a8a95, e29cdff1, 49c4b2ec, 8dded472, ef936a1c, 84e83d87, 77dc6c7a, ec79380c, 28a7863f, cfdc0838, 3ca096b3, 35652afe and 2d5707bf.
+Later commits had built on 5d465577 and 77dc6c7a, so for those only the deciding line was turned off.

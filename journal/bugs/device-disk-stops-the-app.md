@@ -24,7 +24,7 @@ A request that may have a record waits for the read, up to its patience. Going o
 ## The tests
 
 Those on forks and stalls in `tests/client/test_places.py` and `clients/js/test/storage.test.js`. With the file system frozen, the longest wait for a token was 0.3 s.
-The tester's script now ends before the thaw, and unmounts while the delayed writes are running, which fails. It passes with a pause before that.
+The tester's script now ends before the thaw, so its unmount can meet the delayed writes and fail, after the wait has been judged. A second reader's eight runs of it all passed, with waits of 0.3 to 0.4 s. With a wait for those writes before the unmount, it passes too, and still fails at efa200ca, with 11.8 s.
 
 ## What it cost
 
