@@ -1,8 +1,10 @@
 """A verifier decides for itself which newcomers it takes, whichever cells offer them."""
 
+import pytest
 from core.test_lending import Desk
 
-from draftcell.pool.line import HELD_S
+from draftcell.engine.prefill.text import AT_ONCE
+from draftcell.pool.line import HELD_S, MOST_LINE_S
 from draftcell.protocol.lending import Excerpt, Rank, Warm
 from draftcell.protocol.phone import Request
 
@@ -57,6 +59,19 @@ def test_so_is_one_whose_room_does_not_come():
     offer(desk, 5, b"held")
     desk.world.run_to(desk.world.now + HELD_S)
     assert offer(desk, 5).declined == [b"held"]
+
+
+@pytest.mark.parametrize(("moving", "hurried"), [(True, True), (True, False), (False, True)])
+def test_so_is_one_whom_hurried_copies_keep_waiting_while_a_cell_is_to_move_here(moving, hurried):
+    desk = Desk()
+    offer(desk, 0, b"new")
+    copy = Excerpt(b"copy", Request("Next train?", 1, 5), 0, b""), Rank.NEW, AT_ONCE if hurried else 5.0
+    desk.lender.stock(Warm(1, 1, [copy], [], 0, False), 0, True, False)
+    desk.prefill.queue.moving_until = desk.world.now + 60 * moving
+    assert not offer(desk, 0).declined
+    desk.world.run_to(desk.world.now + MOST_LINE_S)
+    assert offer(desk, 0).declined == ([b"new"] if moving and hurried else [])
+    assert b"copy" in queued(desk)
 
 
 def test_guests_get_no_more_than_the_servers_own_failover_leaves():

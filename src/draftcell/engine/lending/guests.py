@@ -174,6 +174,8 @@ class GuestTexts:
     def _release(self, now: float) -> None:
         for cell, text in self.intake.release(now) if self.intake.held else ():
             self._decline(cell, text, now)
+        for cell, text in self.intake.starved(now):
+            self._decline(cell, text, now)
 
     def _hosted(self, now: float) -> dict[int, int]:
         """By cell, the tokens that another verifier would need if it had none of the texts that are checked here."""
@@ -204,7 +206,7 @@ class GuestTexts:
     def forget(self, cell: int, session: bytes, now: float) -> None:
         self._finished.pop((cell, session), None)
         if (text := self.cells[cell].texts.pop(session, None)) is not None:
-            self.intake.held.pop(text, None)
+            self.intake.forget(text)
             self.prefilled.pop(text, None)
             text.prefilled = None
             self._prefill.close(text, now)

@@ -34,6 +34,7 @@ class Intake:
         self.sessions = 0  # that this verifier checks, for all cells
         self._prefill = prefill
         self._hosted = hosted
+        self._queued: dict[CachedText, tuple[int, float]] = {}  # once they had room: each with its cell and deadline
         self._budgets: dict[int, Told] = {}  # by each guest cell's view of the other verifiers
         self._spare: dict[int, Told] = {}  # by each of this server's cells: what its own failover leaves to guests
         self._copied: dict[int, int] = {}
@@ -82,6 +83,10 @@ class Intake:
         text.rank, text.deadline, self.held[text] = Rank.NEW, deadline, (cell, now)
         return True
 
+    def forget(self, text: CachedText) -> None:
+        self.held.pop(text, None)
+        self._queued.pop(text, None)
+
     def release(self, now: float) -> list[tuple[int, CachedText]]:
         """Queue the prompts that now have room, in their order. Returns those that have waited too long for it."""
         self._count(now)
@@ -91,11 +96,26 @@ class Intake:
                 break
             cell, _ = self.held.pop(text)
             self._prefill.queue.add(text, Rank.NEW, text.deadline)
+            self._queued[text] = cell, text.deadline
             self._uncopied[cell] = self._uncopied.get(cell, 0) + text.own_tokens
             self._turnover.add(tokens, now)
             free -= text.own_tokens
         self._line = self._ahead_of(now, now)
         return [(cell, text) for text, (cell, since) in self.held.items() if now > since + HELD_S]
+
+    def starved(self, now: float) -> list[tuple[int, CachedText]]:
+        """Newcomers in the queue that had better start elsewhere.
+
+        While a cell waits to move here, hurried copies give way to no prompt, so nothing would bound their wait.
+        """
+        if not self._queued:
+            return []
+        queue = self._prefill.queue
+        waiting = queue.waiting[Rank.NEW]
+        self._queued = {text: was for text, was in self._queued.items() if text in waiting and text.deadline == was[1]}
+        if now > queue.moving_until or not self._prefill.overdrawn():
+            return []
+        return [(cell, text) for text, (cell, deadline) in self._queued.items() if now > deadline + MOST_LINE_S]
 
     def _counts_as(self, text: CachedText) -> float:
         """A longer text might never find room. Its cell has it copied before it starts, as far as that is needed."""
