@@ -103,6 +103,7 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [vLLM in fp32 on a CPU can pick another token at a near tie](vllm-near-ties.md) | open | the trial of logits at a start |
 | [A removed server that ran again kept expired text](removed-server-keeps-expired-text.md) | partly fixed | a tester of the operator's tools |
 | [An idle verifier gave a slot to a session that had long gone](stale-run-after-an-idle-spell.md) | fixed | the checker, as a test's run shifted |
+| [A helper kept newcomers waiting for as long as a cell waited to move to it](newcomers-starve-where-a-cell-is-to-move.md) | fixed | a test whose run had shifted |
 | [A cell went home to a KV cache that had no room for it](return-home-to-a-full-cache.md) | fixed | `chaos`, in seed 77001165 of the fleet `notices` |
 | [A helper refused turns for want of tokens that no check needed](helper-misses-lost-tokens.md) | fixed | a test that failed now and then |
 | [Spares waited for servers that could not reach the store](spares-wait-for-standbys-with-no-store.md) | fixed | a test that failed now and then |
@@ -113,6 +114,7 @@ One known issue has no file here, and is recorded where it was found: [too littl
 | [While etcd was down, the loss of a standby and then the spare stopped a cell for good](standby-and-spare-without-the-store.md) | fixed | a tester of saved state, on real processes |
 | [Spares waited for servers that could not reach the store](spares-wait-for-standbys-with-no-store.md) | fixed | a test that failed or passed as its run shifted, `test_other_candidates_recover_a_cell_whose_standbys_cannot_reach_the_store` |
 | [An idle verifier gave a slot to a session that had long gone](stale-run-after-an-idle-spell.md) | fixed | the checker, as a test's run shifted |
+| [A helper kept newcomers waiting for as long as a cell waited to move to it](newcomers-starve-where-a-cell-is-to-move.md) | fixed | a test whose run had shifted |
 | [A cell went home to a KV cache that had no room for it](return-home-to-a-full-cache.md) | fixed | `chaos`, in seed 77001165 of the fleet `notices` |
 | [A cell returns to a hub whose cache has no room for it, and its rider is stuck](return-to-a-hub-with-a-full-cache.md) | fixed | `chaos`, in seed 77001165 of `notices` at 28a7863f, once that seed had a test again |
 | [A helper refused turns for want of tokens that no check needed](helper-misses-lost-tokens.md) | fixed | `test_trees_keep_the_promises_through_faults[2]`, which failed at 5f49d673 and passed as its run shifted |
