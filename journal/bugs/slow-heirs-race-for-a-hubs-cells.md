@@ -23,3 +23,8 @@ That one fails at 943078a0, and passes with the fix. Two rows of `tests/replicat
 ## What it cost
 
 If servers answer slowly and the best placed one cannot claim the cell, a failover takes up to 0.5 s longer. Servers that answer at once lose nothing.
+
+## What is left
+
+Such heirs are at the edge of the 5 s even with two cells each, and nearer to it than in 0.7.0. With 20 µs a call and 150 riders a cell, the longest waits of four seeds were 3.7 to 4.4 s at efa200ca. At faca5995 those of six were 4.2 to 6.0 s, and one was late.
+What grew was not traced. So that case of the test can fail with any change that adds calls to a turn.

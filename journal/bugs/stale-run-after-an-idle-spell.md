@@ -14,7 +14,7 @@ A verifier runs ahead for a session until 0.2 s after its last planned turn. Tho
 
 ## The fix
 
-They are struck off before each planned batch too.
+They are all struck off if the verifier has been idle for that long.
 
 ## The test
 
@@ -22,4 +22,4 @@ They are struck off before each planned batch too.
 
 ## What it cost
 
-One more pass over those sessions in each batch. It was not measured.
+Nothing while batches follow each other. My first form (d3147709) made a pass before every batch, and those few calls were enough to make [a hub's slowest heirs](slow-heirs-race-for-a-hubs-cells.md#what-is-left) late.

@@ -105,10 +105,9 @@ class RunAhead:
         """A pause or an idle spell counts for little."""
         self.gap_s += DELAY_SMOOTHING * (min(gap_s, self._cost.fixed_s) - self.gap_s)
 
-    def expire(self, now: float) -> None:
-        """Call before a planned batch too, since the verifier may have been idle for long."""
-        if self._ready:
-            self._ready = {run: None for run in self._ready if now < run.until}
+    def idled(self) -> None:
+        """No batch has run for a whole leg, so every run's time for extra turns is over."""
+        self._ready.clear()
 
     def submit(self, jobs: list[Job], done: Done) -> None:
         """A planned batch may need the tokens of the running one's extra jobs, so it is not queued behind those."""
@@ -197,7 +196,8 @@ class RunAhead:
             if run is not None:
                 self._extend(run, verdict)
         answer = None if planned is None else partial(planned.done, self._answer(step, planned, verified))
-        self.expire(verified.end)
+        if self._ready:
+            self._ready = {run: None for run in self._ready if verified.end < run.until}
         while self._held and not self._extra:
             self._held.popleft()()
         if not self._running and self._pays(count := self._spare(self._cost.max_batch), len(step.jobs)):

@@ -13,6 +13,7 @@ from draftcell.engine.prefill.state import Prefill
 from draftcell.engine.probe import probes
 from draftcell.engine.run_ahead import MOST_AHEAD, Ended, RunAhead
 from draftcell.models.base import Job, Verified, Verifier
+from draftcell.pool.forecast import LEG_S
 from draftcell.ports import Clock
 from draftcell.protocol.limits import PROMISED_WAIT_S
 from draftcell.protocol.peer import Batches
@@ -130,10 +131,11 @@ class BatchRunner:
             self._cost.delayed(now - max(self.due_at, self.rested_at, self.wanted_at))
         if [job for job in jobs if job.ran or job.ahead]:  # so it follows the last without any idle spell
             self.ahead.waited(0.0 if self.batches else now - self._ended_at)
+        if not self.batches and now > self._ended_at + LEG_S:
+            self.ahead.idled()
         self.last_s = self._cost.predict(len(jobs), *self._drafted_and_prefilled(jobs))
         self.due_at = max(self.due_at, now) + self.last_s
         self.batches += 1
-        self.ahead.expire(now)
         self.ahead.submit(jobs, partial(self._answered, jobs, reserved, then))
 
     def _drafted_and_prefilled(self, jobs: list[Job]) -> tuple[int, int]:
