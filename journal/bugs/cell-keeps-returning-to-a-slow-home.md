@@ -23,7 +23,7 @@ It is not new. On 0.7.0 the same seed makes two such returns and not three, and 
 
 Two things can hold a return, and neither did:
 
-- A home says that its verifier is slow while most of its last five batches took over twice their predicted time (`Runner.slow`). That compares it only with its own fit, which follows the slow batches that it serves. The first return came before the fit had moved much. The three ratios under 2 there are what 600 ms adds to trial batches of about a second.
+- A home says that its verifier is slow while most of its last five batches took over twice their predicted time (`Runner.slow`). That compares it only with its own fit, which follows the slow batches that it serves. The first return came before the fit had moved much. The three ratios under 2 there fit trial batches of about a second, to which 600 ms adds little, but that was not checked.
 - The primary compares the home's batches with its own (`evidence.too_slow_to_return_to`). That holds the move only if one round there takes over 1.3 s. Four sessions need one batch of 0.6 s.
 
 The rule for leaving is keener: a wait and two delays that add up to too much, as they soon do when a slow batch also prefills. So the cell left again within 1 to 4 s each time, and each departure doubled its cooldown.

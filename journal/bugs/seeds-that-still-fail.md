@@ -366,3 +366,16 @@ Four of 1,000 fresh seeds failed. All four fail in the same way at d17fae9c. The
 | 330000571 `hub` | A wait of 2.03 s | It began with the cell's return home. Not traced. |
 | 330000935 `hub` | A wait of 2.30 s | Not traced |
 | 330000956 `second` | A resume came 12.7 s late | Fixed: [a hanging dial was not repeated](hanging-dial-after-a-restore.md). |
+
+## The sweep at ef936a1c
+
+It was to run 1,000 fresh seeds from 410000000, and had not ended when this was written. Of the first 733 to finish, 4 failed, two of them about text. None of these four is new since 0.7.0.
+
+| Seed | What the check says | Cause | On 0.7.0 |
+| --- | --- | --- | --- |
+| 410000194 `sited` | Expired text came back | [No record named a forgotten term's line.](unnamed-line-brings-back-text.md) It is fixed. | The seed passes, and the scripts fail. |
+| 410000671 `restores` | The same | The store and all disks but one were restored, and [a wait on those kept the reply](forgotten-epoch-brings-back-text.md#a-wait-from-the-other-history). That is a stated limit, which the judge does not excuse in this form. | The seed and the script fail. |
+| 410000523 `third` | Not home in 30 s | [The cell kept returning to a slow home](cell-keeps-returning-to-a-slow-home.md), until its cooldown was 40 s. It is open. | The seed passes with one return fewer, and the script's history repeats the returns. |
+| 410000710 `hub` | The same | Four cells had left a hub whose verifier was slow, and three were home 7 s after it became quick. The last was held for over 23 s as "the sessions are still being prefilled". The verifier has one slot and a cache of 4,000 tokens. Why that prefill did not end was not traced, and it has no test. | The seed fails, with the same cell away. |
+
+With the fix for the first, 300 seeds of `sited` from 411000000 and 100 of `restores` from 412000000 had no failure.

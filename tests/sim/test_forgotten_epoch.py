@@ -3,6 +3,7 @@
 from itertools import product
 
 import pytest
+from open_bugs import open_bug, promised
 from sim.test_expiry_by_line import holders
 from sim.test_removed_cells import answer_to, power_cut
 from sim.test_scripted_histories import RETENTION_S
@@ -265,3 +266,28 @@ def test_a_line_that_began_while_the_store_was_down_brings_nothing_back(fault, s
         sim.machines[name].folder.contents = {}
     history.start(*others)
     assert_nothing_returns_with(history, away.name, comes_back)
+
+
+@open_bug("forgotten-epoch-brings-back-text")
+def test_a_wait_on_restored_disks_brings_back_no_reply_that_another_disk_saw_expire():
+    history = Doubted()
+    sim = history.sim
+
+    def restore(store, folders):
+        history.stop(*sim.machines)
+        sim.store.restore(store)
+        sim.watch.give_up()
+        sim.watch.forget_epochs(list(sim.machines.values()))
+        history.power_cut(folders=folders)
+
+    history.ask(0.5)
+    before = dict(sim.store.values), history.backups()
+    history.power_cut()
+    assert history.request() == "wait"
+    store, waited = dict(sim.store.values), history.backups()
+    restore(*before)
+    expire(history)
+    assert set(holders(sim, LONG)) <= {"s3"}
+    restore(store, waited | {"s2": history.backups()["s2"]})
+    sim.run_for(3)
+    promised(set(holders(sim, LONG)) <= {"s3"}, "the expired reply is back")
