@@ -32,7 +32,7 @@ The rule for leaving is keener: a wait and two delays that add up to too much, a
 
 A return should be held by the same evidence that would make the cell leave. The simplest form holds it while the home's recent batches are clearly slower than the primary's, if the cell last left for that reason. Without that condition, a home whose hardware is merely slower would never get its cell back.
 
-Nothing was tried, for lack of time. It changes when planned moves are made, so it needs a sweep of its own. [The waits of such a return](planned-moves-over-budget.md) are a known issue too.
+Nothing was tried, for lack of time. It changes when planned moves are made, so it needs a sweep of its own. [The waits of such a return](planned-moves-over-budget.md) are a known issue too, and that file tells how an earlier rule against them (6fa06671) kept cells from weaker homes for good.
 
 ## The test
 
