@@ -26,6 +26,7 @@ A change that could not be written goes with the next one. Folders have a lock, 
 
 A tester of that fix found that the run which opened a record last need not have been shown most. A second live app took the seat, cancelled, and closed the record at five tokens, while the first took its seat back and read 80. At a later start-over, 40 of those changed with no error.
 So a run now opens the record again each time that it is admitted again, and does not close it until an ack has come since. That is one more write to the device at each failover.
+The next tester suspended an app through a handover. It woke to an old admission in its socket, opened the record, and closed it at 23 of the 90 tokens that another had shown. So a record of the same session and cell now never gets shorter.
 
 ## The tests
 

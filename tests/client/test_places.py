@@ -156,6 +156,15 @@ def test_an_app_whose_seat_was_taken_does_not_close_the_reply_that_another_is_re
     assert Run(storage, clock).recall() == (1, 0, False)
 
 
+def test_an_app_that_wakes_to_an_old_admission_does_not_shorten_the_record():
+    storage, clock = Storage(), Clock()
+    woken, other = Run(storage, clock), Run(storage, clock)
+    woken.open(cell=1), other.open(cell=1), other.close(90)
+    clock.run(1)
+    woken.places.open(woken.place), woken.close(23)
+    assert Run(storage, clock).recall()[1] == woken.recall()[1] == 90
+
+
 def test_a_file_of_the_last_release_opens_and_may_lack_tokens_that_were_shown():
     fields = '"session":"AAAAAAAAAAAAAAAA","cell":3,"served_on":0.0,"length":2,"text_hash":9,"room":0,"erasures":[]'
     file = f'{{"{wire.session_id("", QUESTION).hex()}":{{{fields},"guess_s":1.0}}}}'

@@ -104,7 +104,8 @@ export class Places {
     if (place.fleet && place.fleet !== this.#fleet) Object.assign(place, NO_REPLY, { openedOn: NEVER_OPENED });
     place.fleet = this.#fleet;
     const theirs = stored.find(places, this.#fleet, place.key);
-    if (!(theirs?.openedOn > place.openedOn) || !includesAll(theirs.erasures, this.#erasures)) return;
+    if (!theirs || !includesAll(theirs.erasures, this.#erasures)) return;
+    if (!(theirs.openedOn > place.openedOn || stored.hasMore(theirs, place))) return;
     Object.assign(place, lasting(theirs), { session: Uint8Array.from(theirs.session), shown: true, sure: false });
   }
 

@@ -41,13 +41,23 @@ export function guessMs(places, key) {
   return typeof guess === "number" ? guess : null;
 }
 
+/** Whether it covers more of the same reply. */
+export function hasMore(theirs, { session, cell, length }) {
+  return theirs.session.join() === session?.join() && theirs.cell === cell && theirs.length > length;
+}
+
 /**
  * With our place for that request, or with none.
  *
  * The page that opened a reply last has all that the others were shown. So an earlier one may not change its place.
+ * A page that was suspended can open it last by an old admission, so one cell's reply never gets a shorter place.
  */
 export function replaced(places, fleet, { key, openedOn }, ours) {
-  if (find(places, fleet, key)?.openedOn > openedOn) return places;
+  const theirs = find(places, fleet, key);
+  if (theirs?.openedOn > openedOn) return places;
+  if (theirs && ours && hasMore(theirs, ours)) {
+    ours = { ...ours, length: theirs.length, textHash: theirs.textHash, closed: ours.closed && theirs.closed };
+  }
   const others = places.filter((place) => place.key !== key && place.key !== nameOf(fleet, key));
   return ours ? [...others, { ...ours, key: nameOf(fleet, key) }] : others;
 }

@@ -108,6 +108,15 @@ test("a page whose seat was taken does not close the reply that another is readi
   assert.equal((await recall(page(items))).closed, false);
 });
 
+test("a page that wakes to an old admission does not shorten the record", async () => {
+  const items = mapItems();
+  const woken = page(items);
+  const place = await open(woken);
+  await open(page(items), REQUEST, { length: 90 });
+  woken.open(Object.assign(place, { length: 23, openedOn: Date.now() + 1000 }));
+  assert.deepEqual([(await recall(page(items))).length, (await recall(woken)).length], [90, 90]);
+});
+
 test("an item of the last release opens, and may lack tokens that were shown", async () => {
   const key = digest(JSON.stringify({ ...REQUEST, seed: "2" }));
   const place = { key, session: Array(12).fill(0), cell: 3, servedOn: Date.now(), length: 2, textHash: 9, room: 0 };

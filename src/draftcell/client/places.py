@@ -118,7 +118,11 @@ class Places:
             place.opened_on = NEVER_OPENED
         place.fleet = self._fleet
         stored = stored_places.find(disk, self._fleet, place.key)
-        if stored is not None and stored.opened_on > place.opened_on and self._erasures.issubset(stored.erasures):
+        if stored is None or not self._erasures.issubset(stored.erasures):
+            return
+        if stored.opened_on > place.opened_on or stored_places.has_more(
+            stored, place.session, place.cell, place.length
+        ):
             for name, value in msgspec.structs.asdict(stored).items():
                 setattr(place, name, value)
             place.shown, place.sure = True, False

@@ -58,14 +58,23 @@ def guess_s(places: StoredPlaces, key: str) -> float | None:
     return next((each.guess_s for name, each in reversed(places.items()) if name.endswith(key)), None)
 
 
+def has_more(theirs: StoredPlace, session: bytes | None, cell: int, length: int) -> bool:
+    """Whether it covers more of the same reply."""
+    return (theirs.session, theirs.cell) == (session, cell) and theirs.length > length
+
+
 def replaced(places: StoredPlaces, fleet: int, key: str, opened_on: float, ours: StoredPlace | None) -> StoredPlaces:
     """With our place for that request, or with none.
 
     The run that opened a reply last has all that the others were shown. So an earlier one may not change its place.
+    A run that was suspended can open it last by an old admission, so one cell's reply never gets a shorter place.
     """
     theirs = find(places, fleet, key)
     if theirs is not None and theirs.opened_on > opened_on:
         return places
+    if ours is not None and theirs is not None and has_more(theirs, ours.session, ours.cell, ours.length):
+        closed = ours.closed and theirs.closed
+        ours = msgspec.structs.replace(ours, length=theirs.length, text_hash=theirs.text_hash, closed=closed)
     others = {name: each for name, each in places.items() if name not in (key, _name(fleet, key))}
     return others if ours is None else others | {_name(fleet, key): ours}
 
