@@ -968,3 +968,6 @@ Ten assumptions and several exceptions have left [the promises](../docs/promises
 
 Sixteen fixes were taken out, one at a time, and each one's new test failed: 9a499029, 93b002d0, 5d465577, 362a8a95, e29cdff1, 49c4b2ec, 8dded472, ef936a1c, 84e83d87, 77dc6c7a, ec79380c, 28a7863f, cfdc0838, 3ca096b3, 35652afe and 2d5707bf.
 Later commits had built on 5d465577 and 77dc6c7a, so for those only the deciding line was turned off.
+
+The gateway's test of shared system messages expected one of eight callers to find nothing cached. Since d1e66a41, `cached_tokens` counts on the verifier where a request starts, and no longer at the primary. So three found nothing in a pool of three verifiers.
+Its fleet now has lending off, so that there is one cache, and every assertion is as it was. No fault was planted, and no test checks that count with real helpers.

@@ -36,7 +36,8 @@ def gateway(fleet, *options):
 @pytest.fixture(scope="module")
 def fleet(tmp_path_factory):
     model = ModelSettings(prefill_token_ms=0.2)
-    with real_fleet(tmp_path_factory.mktemp("fleet"), secure=True, model=model, prefixes={"help": SYSTEM}) as fleet:
+    settings = {"model": model, "prefixes": {"help": SYSTEM}, "lend": False}  # a helper has a cache of its own to fill
+    with real_fleet(tmp_path_factory.mktemp("fleet"), secure=True, **settings) as fleet:
         yield fleet
 
 
