@@ -23,15 +23,28 @@ Three testers who had written none of the code tried 7135251e, which is 0.7.0 un
 | The fixes to saved state | 3c07ec28 | Four upgrades from 0.7.0; 14 losses of both standbys and then a zone; four of five storms, with 28 erasures, dropped unsynced writes and etcd's passwords | Four. One was a regression: the fifth copy could stop a cell while etcd was down. |
 | The fixes to the gateway and clients | 7292ff43 | 936 responses in four storms; phones and stores of 0.7.0 | Six. Two were regressions, and one of those changed shown text. |
 | The fixes to lending and to the commands | 3c07ec28, c122b856 | No request stopped a server; 262 replies from vLLM behind stations with no verifier | Nine. One was a regression, which [served flagged text](bugs/moderation-faults.md#why-there-is-no-circuit-breaker). |
+| The last fixes | 932d6826 | 35 rounds of swaps that landed late; 108 replies around late erasures; a recorded storm of 14 faults and 146,756 tokens. Its cores were too busy to judge times. | One: [a suspended app shortened the device's record](bugs/killed-app-is-shown-another-text.md). Its fix had no further tester. |
 
 The first tester went through a list of 312 promises from the manual. It found 77 held, many of them only in part, and 20 broken, and it did not check 215. The broken ones were those four bugs and known ones.
 
 What that says of the method:
 
 - The storms alone found almost nothing. Nearly every bug came from reading the code where two features meet, and above all from a pilot or a change of model beside something else.
-- Every tester of fixes found a regression within half an hour, although each fix had its own test and passed its reproducer.
+- Each of the first three testers of fixes found a regression within half an hour, although each fix had its own test and passed its reproducer.
 - Several fixes mended the case and not the rule. "No verifier in reach" missed a pilot's verifiers, and "a wrong password" missed a user with no role.
 - Two regressions were caught only by older tests on real processes, which the authors had not run: a final denial from a primary with a wrong date, and a reload that no longer renewed an outdated token.
+
+**What the fixes cost.** 0.7.0 and 9cd9c648 ran in turn, three times each, on 32 quiet cores. The three scenarios ran side by side, on 8, 10 and 14 cores of their own. Every run kept every promise, by the bench's checker and by an audit that shares no code with it. The phones ran at most 3.3 ms late at p99.
+
+| Scenario | Tokens a second: 0.7.0 | 9cd9c648 | On time: 0.7.0 | 9cd9c648 |
+| --- | --- | --- | --- | --- |
+| `rush-hour` | 6,224 to 6,230 | 6,219 to 6,231 | 99.4% to 99.6% | 99.4% to 99.5% |
+| `faults` | 6,018 to 6,048 | 6,075 to 6,084 | 76.2% to 77.4% | 76.6% to 77.1% |
+| `line` | 4,401 to 4,403 | 4,400 to 4,402 | 96.0% to 96.3% | 96.5% to 97.1% |
+
+The gateway's speed, and the fifth copy of a fleet with few zones, were not measured.
+
+Two leads were not traced. Under faults and moves, 2 of 660 continuations ended as replaced, although each was the rider's newest request. And with gateways of 0.7.0 among new ones, streams stalled for up to 16 s.
 
 These were not tried: an identity provider, expired certificates, pools of over ten verifiers under faults, hubs in an overload, and two real browser tabs writing at once.
 

@@ -369,7 +369,7 @@ Four of 1,000 fresh seeds failed. All four fail in the same way at d17fae9c. The
 
 ## The sweep at ef936a1c
 
-It was to run 1,000 fresh seeds from 410000000, and had not ended when this was written. Of the first 733 to finish, 4 failed, two of them about text. None of these four is new since 0.7.0.
+It was to run 1,000 fresh seeds from 410000000, and was stopped early to free the machine. Of the 794 that finished, 4 failed, two of them about text. None of these four is new since 0.7.0.
 
 | Seed | What the check says | Cause | On 0.7.0 |
 | --- | --- | --- | --- |
